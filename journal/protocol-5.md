@@ -42,9 +42,31 @@ One such run had four validator processes, a limit of 32,000 and 40,000 transfer
 87 blocks, 57 exceeded 4,000 receipts, and the largest had 10,160. A validator whose disk was wiped
 rejoined in 1.6 s, and the history check passed. The simulator test finalizes a block of 32,000.
 
+## The guard window
+
+After a block of version 5, the window has the latest blocks that together have at most 1,048,576
+log entries. The upgrade keeps the 64 blocks of version 4. The snapshot's encoding is unchanged, and
+a restored ledger derives the index from it.
+
+The window can have a million blocks, so no lookup may visit each one. An ordered map finds a
+signer's first segment above the guard. Finding a reference had two options. Both were measured with
+the workload above for 32 s, with a reference in each transfer, in a development build on a loaded
+machine. Each option ran once, at the same time as the window of 64 blocks.
+
+| Index from signer and reference to height | Consensus thread of a non-leader, per transfer | p99 acknowledgement | Peak memory |
+|---|---|---|---|
+| None, with 64 blocks | 0.91 and 1.06 µs | 455 and 413 ms | 110 and 108 MB |
+| One persistent hash trie, rejected | 6.05 µs | 4,454 ms | 285 MB |
+| One hash table per run of blocks, chosen | 1.05 µs | 457 ms | 118 MB |
+
+Forks share the index, so each block must copy the trie nodes that it changes. A run is immutable
+instead. Runs of similar sizes merge, up to 65,536 entries, and the first lookup builds a run's
+table. A lookup visits only the runs above its guard. The workload has no guarded batches, so it
+built no table, and the cost of guarded traffic is unmeasured.
+
 ## What remains
 
-- The guard window of 1,048,576 references. Version 5 still has the window of 64 blocks.
+- The outbox's error for outdated batches and `saltmarsh-witness` assume a window of 64 blocks.
 - `tools/verify_proof.py` and `saltmarsh-witness` know neither the new formats nor blocks above
   4,000 receipts.
 - `get_max_proof_bytes` assumes a receipt tree of depth 12. A block of 32,000 adds 96 bytes.

@@ -45,6 +45,9 @@ pub struct ProtocolRules {
     pub has_attested_block_time: bool,
     /// `max_block_transfers` can exceed its default.
     pub has_large_blocks: bool,
+    /// The guard window is limited by its number of references. Otherwise it has a fixed number of
+    /// blocks.
+    pub counts_window_references: bool,
 }
 
 impl ProtocolRules {
@@ -66,6 +69,7 @@ impl ProtocolRules {
         has_max_checkpoint_distance: false,
         has_attested_block_time: false,
         has_large_blocks: false,
+        counts_window_references: false,
     };
     const V2: Self = Self {
         header_version: HeaderVersion::V2,
@@ -94,6 +98,7 @@ impl ProtocolRules {
     };
     const V5: Self = Self {
         has_large_blocks: true,
+        counts_window_references: true,
         ..Self::V4
     };
 }

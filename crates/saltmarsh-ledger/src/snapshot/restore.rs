@@ -73,7 +73,7 @@ fn decode_state(
         ownership,
     );
     let window = DeduplicationWindow::decode(header.height, &mut reader)?;
-    let reference_logs = ReferenceLogs::decode(&mut reader)?;
+    let reference_logs = ReferenceLogs::decode(&mut reader, validator_set.rules())?;
     if reader.remaining() > 0 {
         registry.decode_extension(&mut reader)?;
     }

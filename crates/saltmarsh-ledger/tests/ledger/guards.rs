@@ -6,10 +6,10 @@ use saltmarsh_ledger::BatchError;
 use saltmarsh_types::Outcome::{
     DuplicateReference, GuardMismatch, GuardRequired, InsufficientFunds, Settled, StaleGuard,
 };
-use saltmarsh_types::testing::{TestConfig, build_transfer};
+use saltmarsh_types::testing::{TestConfig, build_protocol_change, build_transfer};
 use saltmarsh_types::{
-    Batch, BatchContent, Decode, Encode, GUARD_WINDOW_BLOCKS, Guard, Height, Operation, Outcome,
-    ParticipantId, ProtocolVersion, Reference, Transfer,
+    Batch, BatchContent, Decode, Encode, GUARD_WINDOW_BLOCKS, GUARD_WINDOW_REFERENCES, Guard,
+    Height, MAX_TRANSFERS, Operation, Outcome, ParticipantId, ProtocolVersion, Reference, Transfer,
 };
 
 use crate::fixture::{Fixture, INITIAL_BALANCE, build_checkpoint_config, build_config};
@@ -97,6 +97,51 @@ fn a_guard_is_stale_only_if_an_entry_above_it_has_left_the_window() {
             [expected]
         );
     }
+}
+
+#[test]
+fn version_5_window_has_the_latest_blocks_within_the_reference_limit() {
+    ProtocolVersion::enable_unreleased_version();
+    let mut fixture = Fixture::new(&build_checkpoint_config(300, 20));
+    // Reference 1 has entries at heights 1 and 2, and reference 2 only at height 1.
+    finalize_payments(&mut fixture, None, &[(1, 0), (2, 0)]);
+    finalize_payments(&mut fixture, None, &[(1, 0)]);
+    fixture.change_protocol(ProtocolVersion::V5, |_| {});
+    let payments: Vec<_> = (3..GUARD_WINDOW_REFERENCES as u128)
+        .map(|reference| (reference, 0))
+        .collect();
+    for chunk in payments.chunks(MAX_TRANSFERS) {
+        fixture.finalize_batches(&[sign_payments(&fixture, 1, None, chunk)]);
+    }
+    while fixture.ledger.get_finalized_header().height < Height(300) {
+        fixture.finalize_batches(&[]);
+    }
+    let checkpoint = fixture.ledger.take_checkpoint_jobs().pop().unwrap().run();
+    let restored = fixture.restore_checkpoint(&checkpoint);
+    let check_window = |fixture: &mut Fixture| {
+        // Every tenth block of signer 1 has one of these references.
+        let repeated: Vec<_> = payments
+            .iter()
+            .copied()
+            .step_by(10 * MAX_TRANSFERS)
+            .collect();
+        let batch = sign_payments(fixture, 1, Some((0, 0)), &repeated);
+        assert_eq!(fixture.finalize_batches(&[batch]), [DuplicateReference; 27]);
+        let mut pay = |guard, reference| finalize_payments(fixture, Some(guard), &[(reference, 0)]);
+        assert_eq!(pay((0, 0), 2), [DuplicateReference]);
+        // This entry exceeds the limit, which removes both entries of height 1.
+        assert_eq!(pay((0, 0), 3), [Settled]);
+        assert_eq!(pay((0, 0), 2), [StaleGuard]);
+        assert_eq!(pay((1, 1), 2), [GuardMismatch]);
+        assert_eq!(pay((1, 2), 1), [DuplicateReference]);
+        assert_eq!(pay((1, 2), 2), [Settled]);
+        assert_eq!(pay((1, 2), 4), [Settled]);
+        assert_eq!(pay((1, 2), 1), [StaleGuard]);
+        assert_eq!(pay((2, 3), 3), [DuplicateReference]);
+    };
+    check_window(&mut fixture);
+    fixture.ledger = restored;
+    check_window(&mut fixture);
 }
 
 #[test]
@@ -201,9 +246,11 @@ impl LogModel {
         self.entries.partition_point(|entry| entry.0 <= height)
     }
 
+    /// No entry leaves the window after `upgrade_height`, because the logs are short.
     fn execute_payment(
         &mut self,
         height: u64,
+        upgrade_height: u64,
         guard: Option<(u64, u64)>,
         (reference, amount): (u128, u64),
     ) -> Outcome {
@@ -211,7 +258,7 @@ impl LogModel {
             let (checked, unchecked) = self.entries.split_at(self.count_entries(guard_height));
             if unchecked
                 .iter()
-                .any(|entry| entry.0 + GUARD_WINDOW_BLOCKS < height)
+                .any(|entry| entry.0 + GUARD_WINDOW_BLOCKS < height.min(upgrade_height + 1))
             {
                 return StaleGuard;
             } else if checked.len() as u64 != reference_count {
@@ -233,11 +280,24 @@ impl LogModel {
 
 #[test]
 fn random_batches_match_a_model_of_the_whole_log_across_snapshots() {
+    check_random_batches(1000, 2000);
+}
+
+#[test]
+fn random_batches_match_the_model_across_the_upgrade_to_version_5() {
+    ProtocolVersion::enable_unreleased_version();
+    // Only the first upgrade is in a checkpoint's block.
+    check_random_batches(2000, 1000);
+    check_random_batches(2000, 1001);
+}
+
+/// The block at `upgrade_height` is the last one of protocol version 4.
+fn check_random_batches(block_count: u64, upgrade_height: u64) {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut fixture = Fixture::new(&build_checkpoint_config(50, 10));
     let mut models = [LogModel::default(), LogModel::default()];
     let (mut outcome_counts, mut snapshot_count) = ([0; Outcome::ALL.len()], 0);
-    for height in 1..=1000_u64 {
+    for height in 1..=block_count {
         let (mut batches, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..random.random_range(0..5) {
             let signer = random.random_range(0..2);
@@ -257,7 +317,16 @@ fn random_batches_match_a_model_of_the_whole_log_across_snapshots() {
             let guard = random.random_ratio(4, 5).then_some((guard_height, count));
             let payments = [0, 0, u64::MAX].map(|amount| (random.random_range(0..400), amount));
             batches.push(sign_payments(&fixture, signer, guard, &payments));
-            expected.extend(payments.map(|payment| model.execute_payment(height, guard, payment)));
+            expected.extend(
+                payments
+                    .map(|payment| model.execute_payment(height, upgrade_height, guard, payment)),
+            );
+        }
+        if height == upgrade_height {
+            let current = fixture.ledger.get_validator_set();
+            let change = build_protocol_change(current, ProtocolVersion::V5, |_| {});
+            batches.push(fixture.build_change_batch(&change));
+            expected.push(Settled);
         }
         assert_eq!(
             fixture.finalize_batches(&batches),
@@ -272,7 +341,7 @@ fn random_batches_match_a_model_of_the_whole_log_across_snapshots() {
             snapshot_count += 1;
         }
     }
-    assert_eq!(snapshot_count, 20);
+    assert_eq!(snapshot_count, block_count / 50);
     for outcome in [
         Settled,
         DuplicateReference,
