@@ -32,5 +32,6 @@ Ten were omitted, because they test the queue, journals or paying under protocol
 In the third history, the validators had different retention policies. One that retains everything answered `history_pruned` six times within 0.4 s.
 P7 permits that answer during backfill, but the checker expects `history_unavailable` from such a validator.
 
-The likely cause is that run's one restore of a backup. A pruned window [stays marked as pruned](bug-pruned-gap-never-backfilled.md) until backfill stores its first block.
-This is unconfirmed: the record was not kept, and restoring a small pruned backup reproduced the answer in neither release.
+A run with 31 restores of backups and no other fault reproduced it: 11 answers within 1.3 s. Release 0.4.0 gave none in one equal run beside it,
+which does not decide whether this is a regression. The suspected cause is older: a pruned window of a restored backup
+[stays marked as pruned](bug-pruned-gap-never-backfilled.md) until backfill stores its first block. It is not fixed.
