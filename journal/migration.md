@@ -19,7 +19,7 @@ Only the chosen column was built.
 | Marking a journal | Overwriting its first 8 bytes, which is atomic and which all four releases check | A new record: it needs the old writer, and the paying path would parse the whole journal |
 | Marking a queue | A directory in its place | Invalid contents: releases 0.3.0 and 0.4.0 discard a corrupt queue, and continue with a new one |
 | Order | Mark, export, mark again | Export first: after a kill, release 0.2.0 could send the exported rows without their references |
-| Repeating | A finished journal is only imported, and no export is replaced | Exporting again: it would restore rows that the reviewer had deleted |
+| Repeating | A finished journal is only imported, and no export is replaced | Exporting again: it would restore rows that the user had deleted |
 | A stored batch without a result | The outbox's blocking of such batches, which its old record needed anyway | A second resolver. With it went the rule that a key rotation releases a batch with a future time. |
 | Rows that are neither paid nor exported | A file with every row's status | The old results: those of a killed run show a rejected row as `unknown` |
 

@@ -1,7 +1,7 @@
 # Checking release 0.5.0 for regressions
 
 Release 0.5.0 replaced payment files and the outbox's queue, and added restart records, address proofs and a budget of descriptors.
-Someone who wrote none of that repeated the reproductions of earlier bugs on real processes, and checked recorded histories under faults.
+An independent check, by a model, repeated the reproductions of earlier bugs on real processes, and checked recorded histories under faults.
 
 ## Adapted reproductions
 
@@ -35,3 +35,17 @@ P7 permits that answer during backfill, but the checker expects `history_unavail
 A run with 31 restores of backups and no other fault reproduced it: 11 answers within 1.3 s. Release 0.4.0 gave none in one equal run beside it,
 which does not decide whether this is a regression. The suspected cause is older: a pruned window of a restored backup
 [stays marked as pruned](bug-pruned-gap-never-backfilled.md) until backfill stores its first block. It is not fixed.
+
+## Latency against release 0.4.0
+
+`reference` ran for 30 s with 151 validators in the emulated WAN, with links of 1 Gbit/s, on an idle machine of 32 cores.
+Commits 314c72d and d8b65017 alternated. Each run had another seed and leader, and every history check passed.
+
+| | 0.4.0 | d8b65017 |
+|---|---|---|
+| Acknowledgement p99, ms | 768, 797, 736 | 841, 814, 716 |
+| Median CPU time per block, ms | 30.8, 30.3, 28.0 | 30.6, 30.6, 27.9 |
+| Bytes that the busiest validator sent per block, KB | 848, 928, 852 | 945, 895, 902 |
+| Highest RSS, MB | 101 | 101 |
+
+The ranges overlap, and three runs cannot separate a difference of this size from the leader's region.
