@@ -1,5 +1,6 @@
 //! The limit `max_block_transfers` of protocol version 5.
 
+use saltmarsh_crypto::{hash_bytes, merkle};
 use saltmarsh_ledger::{BatchError, InvalidBlock};
 use saltmarsh_types::testing::{TestConfig, build_protocol_change, build_transfer};
 use saltmarsh_types::*;
@@ -39,6 +40,31 @@ fn block_above_max_block_transfers_is_invalid() {
         });
         assert_eq!(fixture.ledger.validate_block(&block), Err(expected));
     }
+}
+
+#[test]
+fn replay_rejects_a_block_above_max_block_transfers() {
+    let mut fixture = Fixture::default();
+    let batches = [4000, 1].map(|size| fixture.sign_sized_batch(0, size));
+    let mut block = fixture.build_child(&fixture.get_head(), &batches);
+    let mut outcomes = fixture.validate_block(&block).outcomes.clone();
+    outcomes.push(outcomes[0]);
+    block.payload = encode_payload(&batches);
+    block.header.payload_size = block.payload.len() as u32;
+    block.header.payload_digest = hash_bytes(&block.payload);
+    block.header.receipt_count += 1;
+    block.header.total_transfer_count += 1;
+    block.header.receipts_root = merkle::compute_root(&hash_receipts(&batches, &outcomes));
+    let mut encoding = block.to_bytes();
+    write_outcomes(&mut encoding, &outcomes);
+    let executed = ExecutedBlock::from_bytes(encoding).unwrap();
+    let expected = InvalidBlock::from(DecodeError::LimitExceeded {
+        field: "receipt_count",
+        value: 4001,
+        limit: 4000,
+    });
+    assert_eq!(fixture.ledger.validate_block(&block), Err(expected.clone()));
+    assert_eq!(fixture.ledger.replay_block(&executed), Err(expected));
 }
 
 #[test]
