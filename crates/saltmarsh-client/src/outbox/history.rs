@@ -205,11 +205,15 @@ impl History {
         scan: Option<GapScan>,
         salt: [u8; 32],
     ) -> Result<(), OutboxError> {
-        self.writer.lock().edit_root(salt, None, |_, metadata, _| {
-            let scans = &mut metadata.gap_scans;
-            scans.retain(|other| other.validator != validator);
-            scans.extend(scan);
-        })?;
+        self.writer.lock().edit_root(
+            salt,
+            |_| None,
+            |_, metadata, _| {
+                let scans = &mut metadata.gap_scans;
+                scans.retain(|other| other.validator != validator);
+                scans.extend(scan);
+            },
+        )?;
         Ok(())
     }
 
@@ -299,17 +303,17 @@ impl History {
         edit_progress: impl Fn(&mut Progress),
     ) -> Result<(), OutboxError> {
         let edit_progress = |progress: &mut Progress, _| edit_progress(progress);
-        self.recount_payments(salt, log_start, None, edit_progress)
+        self.recount_payments(salt, log_start, |_| None, edit_progress)
             .map(drop)
     }
 
-    /// Like [`Self::edit_record`]. `edit_progress` also gets the number of payments at `heights`, which
+    /// Like [`Self::edit_record`]. `edit_progress` also gets the number of payments at `get_heights`, which
     /// is the result.
     pub fn recount_payments(
         &self,
         salt: [u8; 32],
         log_start: Height,
-        heights: Option<RangeInclusive<Height>>,
+        get_heights: impl Fn(&Progress) -> Option<RangeInclusive<Height>>,
         edit_progress: impl Fn(&mut Progress, u64),
     ) -> Result<u64, OutboxError> {
         self.flush_payments(0, log_start)?;
@@ -317,7 +321,7 @@ impl History {
         let payments = Vec::from_iter(self.view.lock().results.values().flatten().copied());
         self.store_payments(&payments)?;
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        let count = writer.edit_root(salt, heights, |progress, metadata, count| {
+        let count = writer.edit_root(salt, get_heights, |progress, metadata, count| {
             metadata.add_anchors(&anchors);
             edit_progress(progress, count);
         })?;

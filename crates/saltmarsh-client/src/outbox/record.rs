@@ -173,17 +173,17 @@ impl Record {
         )
     }
 
-    /// Counts the payments at `heights`, and passes the count to `edit_root`, atomically. It edits
+    /// Counts the payments at `get_heights`, and passes the count to `edit_root`, atomically. It edits
     /// nothing if the record was created again, and so no longer has `salt`.
     pub fn edit_root(
         &mut self,
         salt: [u8; 32],
-        heights: Option<RangeInclusive<Height>>,
+        get_heights: impl Fn(&Progress) -> Option<RangeInclusive<Height>>,
         edit_root: impl Fn(&mut Progress, &mut Metadata, u64),
     ) -> Result<u64, OutboxError> {
         self.run_transaction(TransactionBehavior::Immediate, |connection, root, _| {
-            let count = match &heights {
-                Some(heights) => root.count_payments(connection, heights)?,
+            let count = match get_heights(&root.progress) {
+                Some(heights) => root.count_payments(connection, &heights)?,
                 None => 0,
             };
             if root.salt == salt {

@@ -48,16 +48,17 @@ impl Follower {
         // A gap above `start` has an unknown number of payments.
         if start.height >= gap_end {
             let move_position = move |progress: &mut Progress, count| {
-                if progress.confirmed == start {
+                // Another outbox can have recorded a gap since `lookup`.
+                if progress.confirmed == start && start.height >= progress.gap_end {
                     progress.position = Guard {
                         height: end.height,
                         reference_count: start.reference_count + count,
                     };
                 }
             };
-            let heights = start.height.next()..=end.height;
+            let get_heights = move |_: &Progress| start.height.next()..=end.height;
             let count = self
-                .recount_payments(&lookup, heights, move_position)
+                .recount_payments(&lookup, get_heights, move_position)
                 .await?;
             if pruned_height.is_none() || start.reference_count + count >= end.reference_count {
                 return Ok(());
@@ -79,17 +80,21 @@ impl Follower {
         .await
     }
 
-    /// Counts the log's entries at `heights` that the history has, and passes the count to `edit`.
+    /// Counts the log's entries at `get_heights` that the history has, and passes the count to `edit`,
+    /// in one transaction.
     async fn recount_payments(
         &self,
         lookup: &Lookup,
-        heights: RangeInclusive<Height>,
+        get_heights: impl Fn(&Progress) -> RangeInclusive<Height> + Send + 'static,
         edit: impl Fn(&mut Progress, u64) + Send + 'static,
     ) -> Result<u64, OutboxError> {
         let salt = lookup.salt;
         self.access_history(move |history, log_start| {
-            let heights = log_start.max(*heights.start())..=*heights.end();
-            history.recount_payments(salt, log_start, Some(heights), edit)
+            let get_log_heights = |progress: &Progress| {
+                let heights = get_heights(progress);
+                Some(log_start.max(*heights.start())..=*heights.end())
+            };
+            history.recount_payments(salt, log_start, get_log_heights, edit)
         })
         .await
     }
@@ -141,19 +146,19 @@ impl Follower {
             .await?
             .is_none();
         let remove_gap = async || {
-            let position = self.find_payments(Vec::new()).await?.guard;
-            let is_complete =
-                move |count| gap_start.reference_count + count == position.reference_count;
+            // Another outbox can move the position, so the transaction that removes the gap reads it.
+            let get_heights =
+                move |progress: &Progress| gap_start.height.next()..=progress.position.height;
             let edit = move |progress: &mut Progress, count| {
-                if is_complete(count)
+                if gap_start.reference_count + count == progress.position.reference_count
                     && (progress.gap_start, progress.gap_end) == (Some(gap_start), gap_end)
                 {
                     (progress.gap_start, progress.gap_end) = (None, Height(0));
                 }
             };
-            let heights = gap_start.height.next()..=position.height;
-            let count = self.recount_payments(lookup, heights, edit).await?;
-            Ok::<_, OutboxError>(is_complete(count))
+            self.recount_payments(lookup, get_heights, edit).await?;
+            let progress = self.find_payments(Vec::new()).await?.progress;
+            Ok::<_, OutboxError>(progress.gap_start.is_none())
         };
         if can_close && remove_gap().await? {
             return Ok(());
