@@ -74,6 +74,13 @@ built no table, and the cost of guarded traffic is unmeasured.
   `devnet` pair values by index, so they must list it before users can change it.
 - The random simulations and the censorship scenarios never use version 5. Neither the service rule
   nor the throughput of a large network was measured with a raised limit.
+- The Rust decoder accepts 32,000 receipt claims for a block of any version, and the format states 4,000. No valid block before version 5 has more.
 - The other planned rules: transfer fields, linked groups, account status, proven feeds and holds.
 - The freeze: add test vectors and user documentation, raise `LATEST` and the storage's
   `DIRECTORY_VERSION`, and delete `enable_unreleased_version`.
+
+## A wrong guess
+
+Raising the decoders' limit seemed harmless, because validation checks the epoch's limit. Replay did not: it had relied on the decoder.
+An audit or a catch-up thus accepted a certified version 4 block of 4,001 receipts. An independent check, by a model, found that.
+`replay_rejects_a_block_above_max_block_transfers` now covers it.
