@@ -17,3 +17,14 @@ No release has this code: 0.4.0 read a gap again instead of counting it.
 **Tests.** No request separates steps 2 and 4, so a proxy cannot force this order. Random delays of up to 255 ms were inserted
 temporarily between the four steps. The test then failed in 7 of 16 runs, five times with a second payment. With the fix and the same delays, it passed 72 of 72.
 Without the delays, it detects the fault only rarely.
+
+## Related faults
+
+A review of the other edits of the record found three more.
+
+- **A skipped repair counted as done.** A repair edits the record only while `confirmed` is unchanged, and its own flush can change that.
+  It then recorded no gap, and `find_payments` reported a pruned payment as absent. The repair now repeats from the new value.
+  `a_pruned_payment_is_not_reported_as_absent_after_an_unsaved_payment` failed 3 of 3 runs before.
+- **An omitted payment offset a missing one.** A repair stores a payment before the position counts it. Another outbox then found equal counts and removed an accepted gap.
+  The comparison now ends at `confirmed` if that is beyond the gap. `a_payment_that_the_position_omits_does_not_close_a_gap` paid twice before.
+- **`update_record` read its height after the synchronization.** A record that was replaced in between has a lower one. The call now repeats if the salt has changed. No test covers this.

@@ -227,10 +227,17 @@ impl Outbox {
     /// Adds the payments up to the latest height of several validators to the record.
     pub async fn update_record(&self) -> Result<RecordStatus, OutboxError> {
         let follower = self.follower();
-        follower
-            .synchronize_history(SyncTarget::ConfirmedLatest)
-            .await?;
-        let lookup = follower.find_payments(Vec::new()).await?;
+        let lookup = loop {
+            let salt = follower.find_payments(Vec::new()).await?.salt;
+            follower
+                .synchronize_history(SyncTarget::ConfirmedLatest)
+                .await?;
+            let lookup = follower.find_payments(Vec::new()).await?;
+            // The position of a record that was replaced meanwhile can be any lower height.
+            if lookup.salt == salt {
+                break lookup;
+            }
+        };
         let (_, timestamp_ms) = self.0.sender.client.shared.finality.get_latest_block();
         Ok(RecordStatus {
             height: lookup.guard.height,

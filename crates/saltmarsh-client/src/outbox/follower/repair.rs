@@ -26,6 +26,15 @@ fn is_temporary(cause: &ClientError) -> bool {
     }
 }
 
+/// Returns the guard whose count shows whether the gap's payments are stored. Above `confirmed`, a repair
+/// stores omitted payments before `position` counts them, and each would offset a missing one.
+fn select_count_end(progress: &Progress) -> Guard {
+    match progress.confirmed.height >= progress.gap_end {
+        true => progress.confirmed,
+        false => progress.position,
+    }
+}
+
 /// The result of asking one validator for the blocks of a gap.
 #[derive(Default)]
 struct HolderScan {
@@ -37,7 +46,22 @@ struct HolderScan {
 impl Follower {
     /// Reads the unconfirmed part of the log again, up to its `end`.
     pub(super) async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
-        let lookup = self.find_payments(Vec::new()).await?;
+        let mut lookup = self.find_payments(Vec::new()).await?;
+        loop {
+            self.repair_range(&lookup, end).await?;
+            // Any flush can change `confirmed`, in which case `repair_range` may have recorded no gap.
+            let current = self.find_payments(Vec::new()).await?;
+            if current.salt != lookup.salt
+                || current.progress.confirmed == lookup.progress.confirmed
+            {
+                return Ok(());
+            }
+            lookup = current;
+        }
+    }
+
+    /// Edits the record's progress only while it has the salt and the confirmed position of `lookup`.
+    async fn repair_range(&self, lookup: &Lookup, end: Guard) -> Result<(), OutboxError> {
         let (start, gap_end) = (lookup.progress.confirmed, lookup.progress.gap_end);
         if start.height >= end.height {
             return Ok(());
@@ -58,7 +82,7 @@ impl Follower {
             };
             let get_heights = move |_: &Progress| start.height.next()..=end.height;
             let count = self
-                .recount_payments(&lookup, get_heights, move_position)
+                .recount_payments(lookup, get_heights, move_position)
                 .await?;
             if pruned_height.is_none() || start.reference_count + count >= end.reference_count {
                 return Ok(());
@@ -147,10 +171,11 @@ impl Follower {
             .is_none();
         let remove_gap = async || {
             // Another outbox can move the position, so the transaction that removes the gap reads it.
-            let get_heights =
-                move |progress: &Progress| gap_start.height.next()..=progress.position.height;
+            let get_heights = move |progress: &Progress| {
+                gap_start.height.next()..=select_count_end(progress).height
+            };
             let edit = move |progress: &mut Progress, count| {
-                if gap_start.reference_count + count == progress.position.reference_count
+                if gap_start.reference_count + count == select_count_end(progress).reference_count
                     && (progress.gap_start, progress.gap_end) == (Some(gap_start), gap_end)
                 {
                     (progress.gap_start, progress.gap_end) = (None, Height(0));

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::{Request, Response};
 use saltmarsh_api::files::ClientFile;
@@ -484,4 +485,100 @@ async fn an_accepted_height_covers_neither_a_later_gap_nor_a_known_rejection() {
     }
     run_transfer(&format_transfer(1), second_height).assert_result(0, "");
     assert_eq!(network.get_balance(700), INITIAL_BALANCE + 6);
+}
+
+/// The repair's own write of payment 1 changes the record's confirmed position.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pruned_payment_is_not_reported_as_absent_after_an_unsaved_payment() {
+    let scenario = Scenario::start(ProtocolVersion::V3, 0).await;
+    let first_height = Arc::new(AtomicU64::new(1));
+    let proxy_height = first_height.clone();
+    let participant = scenario.connect(4, move |url, request| {
+        serve_pruned_history(url, request, Height(proxy_height.load(Ordering::SeqCst)))
+    });
+    let outbox = scenario.open_outbox(participant.await, false).await;
+    pay_numbers(&outbox, 1..2).await;
+    let receipt = pay_without_guard(&scenario.network, 2).await;
+    let gap_end = receipt.cursor.height;
+    first_height.store(gap_end.next().0, Ordering::SeqCst);
+    add_blocks(&scenario.network, 1).await;
+    match outbox.find_payments(&[build_payment(2).reference]).await {
+        // Maintenance can read the block before it is pruned.
+        Ok(found) => assert_eq!(found[0].map(|found| found.receipt), Some(receipt)),
+        Err(error) => assert_eq!(error, OutboxError::HistoryPruned { gap_end }),
+    }
+}
+
+/// The import stands for a repair that has stored an omitted payment, and has not yet counted it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_the_position_omits_does_not_close_a_gap() {
+    let scenario = Scenario::start(ProtocolVersion::V3, 0).await;
+    let outbox = scenario.open_with_archives(0, true).await;
+    pay_numbers(&outbox, 1..2).await;
+    outbox.close().await.unwrap();
+    let omitted = PaymentReceipt {
+        payment: build_payment(2),
+        receipt: pay_without_guard(&scenario.network, 2).await,
+        is_repeated: true,
+    };
+    let first_height = scenario.gap_end.next();
+    let understate_count = move |url, request: Request<Incoming>| async move {
+        let is_count = request.uri().path().ends_with("/references");
+        let mut response = serve_pruned_history(url, request, first_height).await?;
+        if is_count {
+            let body = response.body().clone().collect().await?.to_bytes();
+            let text = String::from_utf8_lossy(&body);
+            *response.body_mut() = text.replace("count\":3", "count\":2").into();
+        }
+        Ok(response)
+    };
+    let participant = connect_through_handler(&scenario.network, 1, understate_count).await;
+    let outbox = scenario.open_outbox(participant, false).await;
+    outbox.import_payments(vec![omitted]).await.unwrap();
+    let _ = outbox.update_record().await;
+    outbox.close().await.unwrap();
+    let outbox = scenario.open_with_archives(0, false).await;
+    let (result, gap_end) = (
+        outbox.send_payment(build_payment(0)).await,
+        scenario.gap_end,
+    );
+    assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
+}
+
+/// The proxy holds the first page of one outbox's pinned scan while another stores its position.
+#[tokio::test(flavor = "multi_thread")]
+async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history() {
+    let mut scenario = Scenario::start(ProtocolVersion::V3, 2).await;
+    scenario.read_timeout = ClientOptions::default().read_timeout;
+    let (gap_end, barrier) = (scenario.gap_end, Arc::new(tokio::sync::Barrier::new(2)));
+    let (proxy_barrier, should_hold) = (barrier.clone(), Arc::new(AtomicBool::new(true)));
+    let serve_holder = move |url, request: Request<Incoming>| {
+        let (barrier, should_hold) = (proxy_barrier.clone(), should_hold.clone());
+        async move {
+            if parse_query_height(&request, "cursor=").is_none_or(|height| height > gap_end) {
+                return forward_request(url, request, false).await;
+            }
+            let is_pinned = parse_query_height(&request, "min_height=").is_none();
+            if !is_pinned || !should_hold.swap(false, Ordering::SeqCst) {
+                return build_outage_response();
+            }
+            barrier.wait().await;
+            barrier.wait().await;
+            serve_minimal_page(url, request).await
+        }
+    };
+    let assert_outage_is_reported = async || {
+        let participant = scenario.connect(1, serve_holder.clone()).await;
+        let outbox = scenario.open_outbox(participant, false).await;
+        let result = outbox.send_payment(build_payment(0)).await;
+        let is_unavailable = matches!(result, Err(OutboxError::HistoryUnavailable { .. }));
+        assert!(is_unavailable, "{result:?}");
+        outbox.close().await.unwrap();
+    };
+    tokio::join!(assert_outage_is_reported(), async {
+        tokio::time::timeout(TIMEOUT, barrier.wait()).await.unwrap();
+        assert_outage_is_reported().await;
+        // The held request can have timed out.
+        let _ = tokio::time::timeout(scenario.read_timeout, barrier.wait()).await;
+    });
 }
