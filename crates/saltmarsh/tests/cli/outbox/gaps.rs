@@ -582,3 +582,16 @@ async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history(
         let _ = tokio::time::timeout(scenario.read_timeout, barrier.wait()).await;
     });
 }
+
+/// The reference log lacks the imported transfer, but the record counts it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reference was paid twice")]
+async fn an_imported_transfer_without_a_reference_does_not_close_a_gap() {
+    let scenario = Scenario::start(ProtocolVersion::V3, 0).await;
+    let imported = super::reversals::pay_without_reference(&scenario.network, 5).await;
+    let outbox = scenario.open_with_archives(0, false).await;
+    scenario.assert_refusal(&outbox).await;
+    outbox.import_payments(vec![imported]).await.unwrap();
+    let result = outbox.send_payment(build_payment(0)).await;
+    assert!(result.is_err(), "the reference was paid twice");
+}
