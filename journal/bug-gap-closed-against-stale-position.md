@@ -20,7 +20,7 @@ Without the delays, it detects the fault only rarely.
 
 ## Related faults
 
-A review of the other edits of the record found three more.
+A review of the other edits of the record found four more.
 
 - **A skipped repair counted as done.** A repair edits the record only while `confirmed` is unchanged, and its own flush can change that.
   It then recorded no gap, and `find_payments` reported a pruned payment as absent. The repair now repeats from the new value.
@@ -28,3 +28,12 @@ A review of the other edits of the record found three more.
 - **An omitted payment offset a missing one.** A repair stores a payment before the position counts it. Another outbox then found equal counts and removed an accepted gap.
   The comparison now ends at `confirmed` if that is beyond the gap. `a_payment_that_the_position_omits_does_not_close_a_gap` paid twice before.
 - **`update_record` read its height after the synchronization.** A record that was replaced in between has a lower one. The call now repeats if the salt has changed. No test covers this.
+- **An import offset a missing payment.** An imported transfer may have had no reference, so the log lacks it, but the record counted it.
+  While blocks are pruned, no import counts now. If the import did have a reference, the gap therefore stays open until the user accepts it.
+  `an_imported_transfer_without_a_reference_does_not_close_a_gap` paid twice before.
+
+Four faults in one mechanism suggest replacing it. Each comes from comparing counts, which cannot tell one payment from another.
+A feed that proves its own completeness would need no count.
+
+These suspicions are unconfirmed: the second fault for a gap that was extended above `confirmed`; and a record that is replaced
+just before a repair, or just after `update_record`, while blocks are pruned.

@@ -3,6 +3,7 @@
 //! A read reports `history_pruned` once enough validators have, although another one may have the
 //! blocks in an archive. So an outbox that has not accepted a gap asks each validator for them.
 
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
 
 use futures_util::StreamExt;
@@ -82,7 +83,7 @@ impl Follower {
             };
             let get_heights = move |_: &Progress| start.height.next()..=end.height;
             let count = self
-                .recount_payments(lookup, get_heights, move_position)
+                .recount_payments(lookup, pruned_height.is_some(), get_heights, move_position)
                 .await?;
             if pruned_height.is_none() || start.reference_count + count >= end.reference_count {
                 return Ok(());
@@ -106,9 +107,13 @@ impl Follower {
 
     /// Counts the log's entries at `get_heights` that the history has, and passes the count to `edit`,
     /// in one transaction.
+    ///
+    /// An imported transfer may have had no reference, and so no entry in the log. If `has_pruned_blocks`,
+    /// it could offset a missing payment, so no import counts.
     async fn recount_payments(
         &self,
         lookup: &Lookup,
+        has_pruned_blocks: bool,
         get_heights: impl Fn(&Progress) -> RangeInclusive<Height> + Send + 'static,
         edit: impl Fn(&mut Progress, u64) + Send + 'static,
     ) -> Result<u64, OutboxError> {
@@ -116,9 +121,27 @@ impl Follower {
         self.access_history(move |history, log_start| {
             let get_log_heights = |progress: &Progress| {
                 let heights = get_heights(progress);
-                Some(log_start.max(*heights.start())..=*heights.end())
+                log_start.max(*heights.start())..=*heights.end()
             };
-            history.recount_payments(salt, log_start, get_log_heights, edit)
+            let result = RefCell::new(Ok(0));
+            let edit = |progress: &mut Progress, count: u64| {
+                let import_count = match has_pruned_blocks {
+                    true => history.count_imports(&get_log_heights(progress)),
+                    false => Ok(0),
+                };
+                let count = import_count.map(|import_count| count.saturating_sub(import_count));
+                if let Ok(count) = count {
+                    edit(progress, count);
+                }
+                *result.borrow_mut() = count;
+            };
+            history.recount_payments(
+                salt,
+                log_start,
+                |progress| Some(get_log_heights(progress)),
+                edit,
+            )?;
+            result.into_inner()
         })
         .await
     }
@@ -181,7 +204,8 @@ impl Follower {
                     (progress.gap_start, progress.gap_end) = (None, Height(0));
                 }
             };
-            self.recount_payments(lookup, get_heights, edit).await?;
+            self.recount_payments(lookup, true, get_heights, edit)
+                .await?;
             let progress = self.find_payments(Vec::new()).await?.progress;
             Ok::<_, OutboxError>(progress.gap_start.is_none())
         };

@@ -583,9 +583,8 @@ async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history(
     });
 }
 
-/// The reference log lacks the imported transfer, but the record counts it.
+/// The reference log lacks the imported transfer, but the record has it.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the reference was paid twice")]
 async fn an_imported_transfer_without_a_reference_does_not_close_a_gap() {
     let scenario = Scenario::start(ProtocolVersion::V3, 0).await;
     let imported = super::reversals::pay_without_reference(&scenario.network, 5).await;
