@@ -4,3 +4,50 @@
 
 One machine cannot run 151 validators and 2,000 clients at 10,000 single transfers/s: its cores saturate first.
 Which stage of a request is slow at that size, and are the validators then computing, sending, syncing or waiting?
+
+## Method
+
+151 validators ran on 51 virtual machines of 6 cores, in four regions with round trips of 60 to 220 ms. Eight generators of 8 cores ran 2,000 clients.
+The MTU was 60,000, and the links had no limit. The validators had their default settings, except for the limit of connections per address,
+because 250 clients share a generator's address. The build was optimized, without link-time optimization. Every history check passed.
+
+`benchmarks/tabulate_time.py` prints these figures from a run's history. Times are in ms.
+
+- **The limit** is the latency from propagation alone. A batch travels to the leader and waits for the next proposal. Three further hops
+  reach a quorum: the proposal, the notarize votes and the finalize votes. The range is over the leader's region.
+- **Shares of time** come from the kernel's scheduler, for the whole load period. Blocks overlap, so they also hold for a block's first 90%.
+- **Commits** are WAL syncs and the application of final blocks. They and the socket writes are wall time, and overlap the three other shares.
+
+## Before the capacity work: commit 1a87d666
+
+One run each. The peaks lasted 25 and 20 s, and clients gave up 15 s later, which caps the p99.
+The first two runs are void as measurements of the validators alone: the SDK made the generators up to 5.6 s late.
+
+| | 10,000 singles/s, default parameters | 25,000 singles/s, `high-throughput` | `reference` |
+|---|---|---|---|
+| **Limit: p50; p99** | 388 to 435; 622 to 674 | 238 to 292; 336 to 386 | 388 to 435; 622 to 674 |
+| **Measured: p50; p99** | 3,367; **34,647** | 5,692; **39,671** | 394; **650** |
+| Goodput/s; attempts per batch | 6,293; 2.5 | 13,676; 3.3 | 10,167; 2.3 |
+| Submission to proposal: p50; p99 | 1,303; 26,467 | 2,939; 22,713 | 226; 465 |
+| Proposal to finality | 178; 240 | 346; 779 | 157; 204 |
+| Finality to verified acknowledgement | 31; 8,758 | 66; 15,508 | 4; 22 |
+| Median block voted by half; 90%; all | 51; 94; 173 | 117; 187; 679 | 40; 82; 92 |
+| Median block final at half; 90%; all | 195; 212; 272 | 344; 421; 1,101 | 176; 193; 209 |
+| Long tail of finality, from 90% to all | 60 | 680 | 16 |
+| Cores of the median validator; of the leader | 0.25; 0.43 | 0.60; 0.86 | 0.08; 0.17 |
+| Its consensus thread computes; lacks a core; waits for messages or the disk | 16%; 2%; 82% | 30%; 18%; 51% | 5%; 1%; 94% |
+| That thread in commits; in socket writes | 4%; 2% | 14%; 6% | 4%; 1% |
+| Sent Mbit/s: median; most | 55; 113 | 184; 243 | 11; 19 |
+| Generators' CPU time per transfer, µs | 940 | 840 | 248, with reads |
+| Failed terms | 0 | 2 | 0 |
+
+**Why the last were last.** In both runs of singles, the validators that most often finalized last were on machines with 23 to 58% steal time.
+Their consensus threads lacked a core for 12 to 30% of the time. They had no more work than others. A quorum does not wait for them, but their own clients do.
+In `reference`, no validator was last in more than 14% of the blocks, and the tail is the distance between regions.
+
+**What follows.** The validators mostly wait, so their coordination with clients must change first.
+
+1. Over 95% of a slow request's time lies before the proposal or after finality. It waits in the SDK, in refusals and retries, and in the relay.
+2. The SDK costs about 20 times as much CPU time per single as a validator, and cancels more attempts than there are batches.
+3. At 25,000/s, consensus itself slows from 178 to 346 ms, and honest terms fail, while a third of a thread and a fifth of a link are in use.
+   The block path and the leader rules are therefore next.
