@@ -3,9 +3,10 @@
 //! The node's threads and [`Driver`](crate::Driver) both follow these rules. They differ only in how
 //! they wait, and in the `wake_task` that they pass. All times are monotonic.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
-use saltmarsh_ledger::{Admission, SubmitError};
+use saltmarsh_ledger::{Admission, Source, SubmitError};
 use saltmarsh_types::Batch;
 
 use crate::relay::MIN_RELAY_INTERVAL;
@@ -90,21 +91,36 @@ impl Schedule {
 }
 
 impl Services {
-    /// Admits a client's `batch` at the Unix time `now_ms`, and wakes the tasks that handle it.
+    /// Like [`Self::submit_batches`], for one batch.
     pub fn submit_batch(
         &self,
         batch: &Batch,
         now_ms: u64,
-        mut wake_task: impl FnMut(Task),
+        wake_task: impl FnMut(Task),
     ) -> Result<Admission, SubmitError> {
+        self.submit_batches(from_ref(batch), now_ms, wake_task)
+            .remove(0)
+    }
+
+    /// Admits clients' `batches` at the Unix time `now_ms`, and wakes the tasks that handle them.
+    /// Returns one result per batch. The signatures are verified together, on the caller's thread.
+    pub fn submit_batches(
+        &self,
+        batches: &[Batch],
+        now_ms: u64,
+        mut wake_task: impl FnMut(Task),
+    ) -> Vec<Result<Admission, SubmitError>> {
         let now_ms = self.relay_channel.lock().correct_time_ms(now_ms);
-        let admission = self.mempool.submit_batch(batch, now_ms)?;
-        if admission == Admission::Inserted {
+        let admissions = self
+            .mempool
+            .receive_batches(batches, Source::Client, now_ms);
+        let results = Vec::from_iter(admissions.into_iter().map(|admission| admission.result));
+        if results.contains(&Ok(Admission::Inserted)) {
             wake_task(Task::Relay);
             if self.is_leader_with_full_block() {
                 wake_task(Task::Consensus);
             }
         }
-        Ok(admission)
+        results
     }
 }

@@ -8,6 +8,8 @@ mod governance;
 mod pool;
 mod selection;
 
+use std::slice::from_ref;
+
 use parking_lot::Mutex;
 use saltmarsh_types::{Batch, BatchKey, Digest, NOMINAL_BLOCK_INTERVAL_MS, View};
 
@@ -53,7 +55,7 @@ pub enum SubmitError {
     },
 }
 
-/// What became of a peer's batch.
+/// The result of [`Mempool::receive_batches`] for one batch.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PeerAdmission {
     pub result: Result<Admission, SubmitError>,
@@ -95,42 +97,34 @@ impl Mempool {
 
     /// Checks, verifies and inserts a client's batch.
     pub fn submit_batch(&self, batch: &Batch, now_ms: u64) -> Result<Admission, SubmitError> {
-        match self.check_submission(batch)? {
-            Some(admission) => Ok(admission),
-            None => self.insert_batch(
-                self.reader.verify_batch(batch, now_ms)?,
-                Source::Client,
-                now_ms,
-            ),
-        }
+        let mut admissions = self.receive_batches(from_ref(batch), Source::Client, now_ms);
+        admissions.remove(0).result
     }
 
     /// The checks that precede signature verification. Returns `None` if `batch` needs it.
     pub fn check_submission(&self, batch: &Batch) -> Result<Option<Admission>, SubmitError> {
-        self.check_unverified(&self.reader.get_state().state, batch, Source::Client)
+        let mut checks = self.check_unverified(from_ref(batch), Source::Client);
+        checks.remove(0).transpose()
     }
 
+    /// Returns `None` for each batch that needs verification.
     fn check_unverified(
         &self,
-        finalized: &BlockState,
-        batch: &Batch,
+        batches: &[Batch],
         source: Source,
-    ) -> Result<Option<Admission>, SubmitError> {
-        if let Some(height) = finalized.find_batch_height(&batch.key()) {
-            return Err(BatchError::AlreadyExecuted(height).into());
-        }
-        let result = self.pool.lock().check_unverified(batch, source);
-        result.map_err(|cause| self.build_refusal(cause))
-    }
-
-    fn insert_batch(
-        &self,
-        verified: VerifiedBatch,
-        source: Source,
-        now_ms: u64,
-    ) -> Result<Admission, SubmitError> {
-        let result = self.pool.lock().insert_batch(verified, source, now_ms);
-        result.map_err(|cause| self.build_refusal(cause))
+    ) -> Vec<Option<Result<Admission, SubmitError>>> {
+        let finalized = self.reader.get_state();
+        let find_height = |batch: &Batch| finalized.state.find_batch_height(&batch.key());
+        let heights = Vec::from_iter(batches.iter().map(find_height));
+        let pool = self.pool.lock();
+        let check_batch = |(batch, height)| match height {
+            Some(height) => Some(Err(BatchError::AlreadyExecuted(height).into())),
+            None => pool
+                .check_unverified(batch, source)
+                .map_err(|cause| self.build_refusal(cause))
+                .transpose(),
+        };
+        batches.iter().zip(heights).map(check_batch).collect()
     }
 
     fn build_refusal(&self, cause: RefusalCause) -> SubmitError {
@@ -141,34 +135,42 @@ impl Mempool {
         }
     }
 
-    /// Checks, verifies and inserts each of a peer's `batches`.
+    /// Checks, verifies and inserts each of `batches`. Their signatures are verified together.
     pub fn receive_batches(
         &self,
         batches: &[Batch],
         source: Source,
         now_ms: u64,
     ) -> Vec<PeerAdmission> {
-        let state = self.reader.get_state().state.clone();
-        let checks: Vec<_> = batches
-            .iter()
-            .map(|batch| self.check_unverified(&state, batch, source).transpose())
-            .collect();
+        let checks = self.check_unverified(batches, source);
         let unverified = batches
             .iter()
             .zip(&checks)
             .filter(|(_, check)| check.is_none());
         let unverified: Vec<_> = unverified.map(|(batch, _)| batch.clone()).collect();
         let mut results = self.reader.verify_batches(&unverified, now_ms).into_iter();
+        let mut pool = self.pool.lock();
         let complete_check = |check: Option<_>| PeerAdmission {
             needed_verification: check.is_none(),
             result: check.unwrap_or_else(|| {
                 let verified = results
                     .next()
                     .expect("each unverified batch has a result")?;
-                self.insert_batch(verified, source, now_ms)
+                pool.insert_batch(verified, source, now_ms)
+                    .map_err(|cause| self.build_refusal(cause))
             }),
         };
         checks.into_iter().map(complete_check).collect()
+    }
+
+    /// Returns the verification of each of `batches` that is held with the same bytes.
+    pub fn find_verified(&self, batches: &[Batch]) -> Vec<Option<VerifiedBatch>> {
+        let pool = self.pool.lock();
+        let find_batch = |batch: &Batch| {
+            let held = pool.find_held(&batch.key())?;
+            (held.batch().encoding() == batch.encoding()).then(|| held.verified.clone())
+        };
+        batches.iter().map(find_batch).collect()
     }
 
     /// Returns whether a leader needs an offered batch with `key` and `size`.
