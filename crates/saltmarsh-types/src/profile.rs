@@ -5,7 +5,7 @@ use std::str::FromStr;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_PAYLOAD_BYTES, Parameters};
+use crate::{MAX_PAYLOAD_BYTES, Parameters, ProtocolVersion};
 
 /// A profile only supplies values. A genesis or a proposal stores those, and not the name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,15 +16,20 @@ pub enum Profile {
 }
 
 impl Parameters {
-    /// Returns these parameters with the values that `profile` sets, if there is one.
+    /// Returns these parameters with the values that `profile` sets, if there is one. It sets
+    /// only the parameters that an epoch of `version` can change.
     #[must_use]
-    pub fn apply_profile(self, profile: Option<Profile>) -> Self {
+    pub fn apply_profile(self, profile: Option<Profile>, version: ProtocolVersion) -> Self {
         match profile {
             None => self,
             Some(Profile::HighThroughput) => Self {
                 block_interval_ms: 100,
                 max_block_bytes: MAX_PAYLOAD_BYTES as u64,
                 max_payload_bytes_per_s: 100_000_000,
+                max_block_transfers: match version.rules().has_large_blocks {
+                    true => 16_000,
+                    false => self.max_block_transfers,
+                },
                 ..self
             },
         }

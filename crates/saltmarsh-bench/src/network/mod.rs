@@ -13,7 +13,7 @@ use saltmarsh_client::{Client, ClientOptions, EndpointOptions, Observer};
 use saltmarsh_crypto::SecretKey;
 use saltmarsh_devnet::{Endpoints, NetworkLayout, NetworkSpec, PortReservation, generate_network};
 use saltmarsh_node::{NodeConfig, read_json};
-use saltmarsh_types::{Genesis, ParticipantId, ProtocolVersion, ValidatorId};
+use saltmarsh_types::{Genesis, ParticipantId, ValidatorId};
 
 use crate::clock::{RunClock, get_unix_ms};
 use crate::emulator::{get_client_api_url, get_source_address, get_tls_endpoints};
@@ -94,7 +94,7 @@ impl Network {
                     format!("a generated chain of {history_duration_ms} ms would start before 1970")
                 })?,
             parameters,
-            protocol_version: settings.protocol_version.unwrap_or(ProtocolVersion::LATEST),
+            protocol_version: settings.get_protocol_version(),
             participant_count: settings.participants,
             account_count: settings.accounts,
             initial_balance: settings.initial_balance,

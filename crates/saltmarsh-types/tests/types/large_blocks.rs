@@ -77,3 +77,13 @@ fn encoded_default_block_limit_is_invalid() {
 fn version_5_is_unsupported_by_default() {
     assert_error_contains(ProtocolVersion::V5.check_supported(), "range 1 to 4");
 }
+
+#[test]
+fn profile_raises_the_block_limit_only_if_the_version_permits_it() {
+    for (version, is_raised) in [(ProtocolVersion::V4, false), (ProtocolVersion::V5, true)] {
+        let parameters =
+            Parameters::for_new_network().apply_profile(Some(Profile::HighThroughput), version);
+        assert_eq!(parameters.max_block_transfers > 4000, is_raised);
+        build_genesis(version.0, parameters.max_block_transfers).unwrap();
+    }
+}

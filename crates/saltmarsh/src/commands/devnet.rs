@@ -53,7 +53,9 @@ impl Arguments {
         let mut spec = NetworkSpec::new(&self.output_directory, self.validators.unwrap_or(4));
         spec.participant_count = self.participants.unwrap_or(spec.participant_count);
         spec.account_count = self.accounts.unwrap_or(spec.account_count);
-        spec.parameters = spec.parameters.apply_profile(self.profile);
+        spec.parameters = spec
+            .parameters
+            .apply_profile(self.profile, spec.protocol_version);
         spec.parameters.block_interval_ms = self
             .block_interval_ms
             .unwrap_or(spec.parameters.block_interval_ms);
@@ -102,7 +104,9 @@ impl Arguments {
                 self.output_directory.display()
             );
         }
-        let mut expected = fields.parameters.apply_profile(self.profile);
+        let mut expected = fields
+            .parameters
+            .apply_profile(self.profile, fields.protocol_version);
         expected.block_interval_ms = self.block_interval_ms.unwrap_or(expected.block_interval_ms);
         for ((name, requested), (_, actual)) in
             expected.list_values().zip(fields.parameters.list_values())

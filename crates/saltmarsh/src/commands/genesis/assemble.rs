@@ -67,8 +67,9 @@ struct AccountsEntry {
 impl NetworkFile {
     /// Gives each omitted parameter the value of the profile, or else that for a new network.
     fn resolve_parameters(&self) -> Result<Parameters> {
-        let mut table =
-            toml::Table::try_from(Parameters::for_new_network().apply_profile(self.profile))?;
+        let parameters =
+            Parameters::for_new_network().apply_profile(self.profile, ProtocolVersion::LATEST);
+        let mut table = toml::Table::try_from(parameters)?;
         table.extend(self.parameters.clone());
         table.try_into().context("[parameters] is invalid")
     }

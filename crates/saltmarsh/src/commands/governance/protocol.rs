@@ -78,7 +78,8 @@ impl ProtocolArguments {
             "protocol version 1 has fixed parameters; add --protocol-version {}",
             ProtocolVersion::LATEST
         );
-        let mut parameters = get_effective_parameters(current).apply_profile(self.profile);
+        let mut parameters = get_effective_parameters(current)
+            .apply_profile(self.profile, current.protocol_version());
         if version > current.protocol_version()
             && parameters.term_duration_ms == Parameters::default().term_duration_ms
         {
