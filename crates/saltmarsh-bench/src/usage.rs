@@ -26,7 +26,7 @@ const EXITED_THREADS: &str = "exited";
 
 /// Samples the threads of one process.
 #[derive(Default)]
-pub(crate) struct ThreadMeter {
+pub struct ThreadMeter {
     last_cpu_us: u64,
     /// By thread ID.
     last_times: BTreeMap<i32, ThreadTime>,
