@@ -1,10 +1,11 @@
 //! The checks that [`crate::Ledger::replay_block`] omits, in a form that runs on any thread.
 
+use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Batch, ExecutedBlock, ValidatorSet};
 
 use crate::admission::{resolve_signing_key, verify_possession_proof, verify_signatures};
 use crate::builder::{complete_header, start_header};
-use crate::ledger::compare_headers;
+use crate::validation::compare_headers;
 use crate::{BatchError, FinalizedMetadata, InvalidBlock};
 
 impl FinalizedMetadata {
@@ -29,13 +30,8 @@ impl FinalizedMetadata {
         } = block;
         let mut expected = start_header(&self.state, header.view, header.timestamp_ms)?
             .expect("the caller has set the state root");
-        complete_header(
-            &mut expected,
-            payload,
-            batches,
-            outcomes,
-            next_validator_set,
-        );
+        complete_header(&mut expected, batches, outcomes, next_validator_set);
+        expected.payload_digest = hash_bytes(payload);
         compare_headers(header, &expected)?;
         let results: Vec<_> = if uses_batch_verifier {
             let results = verify_signatures(&self.state, batches, |_| Ok(()));

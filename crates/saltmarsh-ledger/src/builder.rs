@@ -1,16 +1,20 @@
 //! Builds blocks. Validation derives its expected header with the same functions, so a built
 //! block is always valid.
 
-use saltmarsh_crypto::hash_bytes;
 use saltmarsh_crypto::merkle::MerkleTree;
+use saltmarsh_crypto::{hash_bytes, parallel};
 use saltmarsh_types::{
-    Batch, Block, Digest, Header, Outcome, ParticipantId, ValidatorSet, View, encode_payload,
-    hash_receipts,
+    Batch, Block, Digest, Header, Outcome, ParticipantId, ValidatorSet, View, decode_payload,
+    encode_payload, hash_receipts,
 };
 
 use crate::admission::{PayloadChecker, is_governance, replaces_authority, verify_signatures};
+use crate::ledger::EvaluatedBlock;
 use crate::state::BlockState;
 use crate::{InvalidBlock, Ledger, Mempool, VerifiedBatch};
+
+/// Hashing this many receipts takes at least 0.15 ms.
+const MIN_GROUP_RECEIPTS: usize = 1024;
 
 /// Returns the header of a child of `parent` without the fields that depend on the payload, or
 /// `None` if its state root is unfinished.
@@ -48,27 +52,46 @@ pub(crate) fn start_header(
     }))
 }
 
-/// Sets the fields that [`start_header`] omits, except `shard_root` and `leader_state`. Returns the
-/// tree of the receipts.
+/// Sets the fields that [`start_header`] omits, except `payload_digest`, `shard_root` and `leader_state`.
+/// Returns the tree of the receipts.
 pub(crate) fn complete_header(
     header: &mut Header,
-    payload: &[u8],
     batches: &[Batch],
     outcomes: &[Outcome],
     next_validator_set: &ValidatorSet,
 ) -> MerkleTree {
-    let receipts_tree = MerkleTree::new(hash_receipts(batches, outcomes));
-    let transfer_count: usize = batches.iter().map(|batch| batch.transfers().len()).sum();
-    header.payload_size = payload.len() as u32;
-    header.payload_digest = hash_bytes(payload);
+    let receipts_tree = MerkleTree::new(hash_all_receipts(batches, outcomes));
+    for batch in batches {
+        header.payload_size += batch.encoding().len() as u32;
+        header.total_transfer_count += batch.transfers().len() as u64;
+    }
     header.receipt_count = outcomes.len() as u32;
     header.receipts_root = receipts_tree.root();
-    header.total_transfer_count += transfer_count as u64;
     header.next_validator_set = next_validator_set.digest();
     receipts_tree
 }
 
-/// Every method stores nothing, leaves `shard_root` zero and `leader_state` empty, and raises `timestamp_ms` to the
+/// Calls [`hash_receipts`] for groups of batches, which workers can take over.
+fn hash_all_receipts(batches: &[Batch], mut outcomes: &[Outcome]) -> Vec<Digest> {
+    let (mut groups, mut first_index, mut receipt_count) = (Vec::new(), 0, 0);
+    for (index, batch) in batches.iter().enumerate() {
+        receipt_count += batch.receipt_count();
+        if receipt_count >= MIN_GROUP_RECEIPTS || index + 1 == batches.len() {
+            let group_outcomes;
+            (group_outcomes, outcomes) = outcomes.split_at(receipt_count);
+            groups.push((&batches[first_index..=index], group_outcomes));
+            (first_index, receipt_count) = (index + 1, 0);
+        }
+    }
+    parallel::map_chunks(&groups, 2, &|groups| {
+        let hashes = groups
+            .iter()
+            .map(|(batches, outcomes)| hash_receipts(batches, outcomes));
+        hashes.collect::<Vec<_>>().concat()
+    })
+}
+
+/// No method stores a speculative block. Each leaves `shard_root` zero and `leader_state` empty, and raises `timestamp_ms` to the
 /// parent's. It returns `None` if the block's state root is unfinished, `parent` is unknown, or
 /// `view` is not above the parent's.
 impl Ledger {
@@ -77,6 +100,8 @@ impl Ledger {
     /// The batches total at most `max_payload_bytes`, except that governance batches do not count.
     /// The payload never exceeds `max_block_bytes`. No batch of the authority follows its replacement, which
     /// is valid before protocol version 4.
+    ///
+    /// The next call of [`Self::validate_block`] reuses the execution if it is for this block.
     pub fn build_block(
         &self,
         parent: &Digest,
@@ -85,7 +110,7 @@ impl Ledger {
         mempool: &Mempool,
         max_payload_bytes: usize,
     ) -> Option<Block> {
-        self.assemble_block(
+        let built = self.assemble_block(
             parent,
             view,
             timestamp_ms,
@@ -110,7 +135,8 @@ impl Ledger {
                     &mut add_unless_revoked,
                 )
             },
-        )
+        )?;
+        Some(self.built_block.lock().insert(built).block.clone())
     }
 
     /// Builds a child of `parent` without batches.
@@ -121,6 +147,7 @@ impl Ledger {
         timestamp_ms: u64,
     ) -> Option<Block> {
         self.assemble_block(parent, view, timestamp_ms, 0, |_, _| {})
+            .map(|built| built.block)
     }
 
     /// Builds a child of `parent` from `batches` in order, omitting those that are invalid in it
@@ -146,6 +173,7 @@ impl Ledger {
                 }
             },
         )
+        .map(|built| built.block)
     }
 
     /// `fill_block` offers batches to its second argument, which returns whether it took the batch.
@@ -156,7 +184,7 @@ impl Ledger {
         timestamp_ms: u64,
         max_payload_bytes: usize,
         fill_block: impl FnOnce(&BlockState, &mut dyn FnMut(&VerifiedBatch) -> bool),
-    ) -> Option<Block> {
+    ) -> Option<EvaluatedBlock> {
         let parent = self.get_state(parent)?;
         let timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
         let mut header = start_header(parent, view, timestamp_ms).ok()??;
@@ -186,16 +214,35 @@ impl Ledger {
             }
             is_added
         });
-        let payload = encode_payload(&batches);
-        let outcomes = self.execute_payload(parent, &batches).outcomes;
-        let next_validator_set = checker.into_next_validator_set();
-        complete_header(
-            &mut header,
-            &payload,
-            &batches,
-            &outcomes,
-            &next_validator_set,
-        );
-        Some(Block { header, payload })
+        let next_set = checker.into_next_validator_set();
+        let size_bytes = parent.parameters().max_block_bytes as usize - free_bytes;
+        let execute_batches = || {
+            let transition = self.execute_payload(parent, &header, &batches, next_set);
+            let receipts_tree = complete_header(
+                &mut header,
+                &batches,
+                &transition.execution.outcomes,
+                &transition.next_validator_set,
+            );
+            (transition, receipts_tree)
+        };
+        let prepare_payload = || {
+            let payload = encode_payload(&batches);
+            // The mempool's batches would retain a second copy of the payload for as long as the block.
+            let decode_batches =
+                || decode_payload(&payload).expect("each batch was decoded before");
+            let (digest, batches) =
+                parallel::join(size_bytes, || hash_bytes(&payload), decode_batches);
+            (payload, digest, batches)
+        };
+        let ((transition, receipts_tree), (payload, payload_digest, batches)) =
+            parallel::join(size_bytes, execute_batches, prepare_payload);
+        header.payload_digest = payload_digest;
+        Some(EvaluatedBlock {
+            block: Block { header, payload },
+            batches,
+            transition,
+            receipts_tree,
+        })
     }
 }

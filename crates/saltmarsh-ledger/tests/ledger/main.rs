@@ -2,6 +2,7 @@
 
 mod admission;
 mod authority;
+mod block_path;
 mod checkpoints;
 mod execution;
 mod fixture;
