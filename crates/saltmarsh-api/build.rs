@@ -8,6 +8,7 @@ fn main() {
         ("Height", "u64"),
         ("View", "u64"),
         ("AccountId", "AccountIdSchema"),
+        ("AccountStatus", "AccountStatusSchema"),
         ("ParticipantId", "ParticipantIdSchema"),
         ("ValidatorId", "u32"),
         ("Authority", "AuthoritySchema"),

@@ -64,7 +64,7 @@ fn check_against_history(verified: &VerifiedProof) {
     for receipt in verified.list_receipts() {
         let block = &SAMPLE.chain.blocks[receipt.block().height().0 as usize];
         assert_eq!(
-            Some(*receipt.receipt()),
+            Some(receipt.receipt().clone()),
             list_receipts(&block.batches, &block.outcomes).nth(receipt.position())
         );
     }

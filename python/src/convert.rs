@@ -100,6 +100,7 @@ fn split_transfer<'py>(
         payee: AccountId(extract_integer(&payee, name, "payee", u32::MAX.into())? as u32),
         amount: extract_integer(&amount, name, "amount (minor units)", u64::MAX)?,
         reference: None,
+        options: Default::default(),
     };
     Ok((transfer, reference))
 }

@@ -25,7 +25,7 @@ pub fn generate_batch_id() -> String {
 #[pyfunction]
 pub fn list_transfers(encoding: &[u8]) -> PyResult<String> {
     let batch = decode_batch(encoding)?;
-    let transfers = batch.transfers().iter().copied().map(TransferJson::from);
+    let transfers = batch.transfers().iter().cloned().map(TransferJson::from);
     Ok(format_json(transfers.collect::<Vec<_>>()))
 }
 

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::{
-    AccountId, Authority, Authorization, Batch, BatchContent, BatchId, BatchKey, Decode,
-    DecodeError, Digest, Encode, ExecutedBatch, Guard, Header, Height, Operation, Outcome,
-    ParticipantId, Reference, Transfer, json,
+    AccountId, AccountStatus, Authority, Authorization, Batch, BatchContent, BatchId, BatchKey,
+    Decode, DecodeError, Digest, Encode, ExecutedBatch, Guard, Header, Height, Operation, Outcome,
+    ParticipantId, Reference, Transfer, TransferOptions, json,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,33 +23,50 @@ pub struct TransferJson {
     pub amount: Amount,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<Reference>,
+    /// The last block timestamp at which the transfer can execute. Since protocol version 5, as the
+    /// fields below.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
+    /// `SHA-256("SM5:MESG" || salt || message)`, with a salt of 32 bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message_digest: Option<Digest>,
+    /// The reference of the payment that this one returns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_reference: Option<Reference>,
+    /// Whether it settles only together with the batch's next transfer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_linked: bool,
 }
 
 impl From<Transfer> for TransferJson {
-    fn from(
-        Transfer {
-            payer,
-            payee,
-            amount,
-            reference,
-        }: Transfer,
-    ) -> Self {
+    fn from(transfer: Transfer) -> Self {
         Self {
-            payer,
-            payee,
-            amount,
-            reference,
+            payer: transfer.payer,
+            payee: transfer.payee,
+            amount: transfer.amount,
+            reference: transfer.reference,
+            deadline_ms: transfer.options.deadline_ms,
+            message_digest: transfer.options.message_digest,
+            original_reference: transfer.options.original_reference,
+            is_linked: transfer.options.is_linked,
         }
     }
 }
 
 impl From<TransferJson> for Transfer {
     fn from(json: TransferJson) -> Self {
+        let options = TransferOptions {
+            deadline_ms: json.deadline_ms,
+            message_digest: json.message_digest,
+            original_reference: json.original_reference,
+            is_linked: json.is_linked,
+        };
         Self {
             payer: json.payer,
             payee: json.payee,
             amount: json.amount,
             reference: json.reference,
+            options: options.into(),
         }
     }
 }
@@ -105,6 +122,14 @@ pub enum OperationJson {
         /// The height of the participant's latest suspension.
         suspension_height: Height,
     },
+    SetAccountStatus {
+        account: AccountId,
+        status: AccountStatus,
+    },
+    SetAccountFrozen {
+        account: AccountId,
+        is_frozen: bool,
+    },
 }
 
 impl From<Operation> for OperationJson {
@@ -156,6 +181,12 @@ impl From<Operation> for OperationJson {
                 suspension_height,
             },
             Operation::SetAuthority(authority) => Self::SetAuthority { authority },
+            Operation::SetAccountStatus { account, status } => {
+                Self::SetAccountStatus { account, status }
+            }
+            Operation::SetAccountFrozen { account, is_frozen } => {
+                Self::SetAccountFrozen { account, is_frozen }
+            }
             Operation::SetGuardPolicy { is_guard_required } => {
                 Self::SetGuardPolicy { is_guard_required }
             }
@@ -212,6 +243,12 @@ impl From<OperationJson> for Operation {
                 suspension_height,
             },
             OperationJson::SetAuthority { authority } => Self::SetAuthority(authority),
+            OperationJson::SetAccountStatus { account, status } => {
+                Self::SetAccountStatus { account, status }
+            }
+            OperationJson::SetAccountFrozen { account, is_frozen } => {
+                Self::SetAccountFrozen { account, is_frozen }
+            }
             OperationJson::SetGuardPolicy { is_guard_required } => {
                 Self::SetGuardPolicy { is_guard_required }
             }
@@ -267,7 +304,7 @@ impl From<&Batch> for BatchJson {
         let (transfers, operation) = match batch.content() {
             BatchContent::Transfers(transfers)
             | BatchContent::GuardedTransfers { transfers, .. } => (
-                Some(transfers.iter().copied().map(Into::into).collect()),
+                Some(transfers.iter().cloned().map(Into::into).collect()),
                 None,
             ),
             BatchContent::Operation(operation) => (None, Some((**operation).clone().into())),

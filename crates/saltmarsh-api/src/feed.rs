@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use saltmarsh_types::{
-    AccountId, BatchId, Claims, Decode, DecodeError, Encode, Height, Outcome, ParticipantId,
-    Reader, Receipt, Reference, Transfer, json,
+    AccountId, BatchId, Claims, Decode, DecodeError, Digest, Encode, Height, Outcome,
+    ParticipantId, Reader, Receipt, Reference, Transfer, TransferOptions, json,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -115,6 +115,19 @@ pub struct FeedEntry {
     #[serde(with = "json::amount")]
     pub amount: Amount,
     pub reference: Option<Reference>,
+    /// The last block timestamp at which the transfer can execute. Since protocol version 5, as the
+    /// fields below.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
+    /// `SHA-256("SM5:MESG" || salt || message)`, with a salt of 32 bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message_digest: Option<Digest>,
+    /// The reference of the payment that this one returns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_reference: Option<Reference>,
+    /// Whether it settles only together with the batch's next transfer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_linked: bool,
     pub outcome: Outcome,
 }
 
@@ -126,6 +139,7 @@ impl FeedEntry {
             payee,
             amount,
             reference,
+            options,
         } = receipt.transfer()?;
         Some(Self {
             cursor,
@@ -137,6 +151,10 @@ impl FeedEntry {
             payee,
             amount,
             reference,
+            deadline_ms: options.deadline_ms,
+            message_digest: options.message_digest,
+            original_reference: options.original_reference,
+            is_linked: options.is_linked,
             outcome: receipt.outcome,
         })
     }
@@ -155,7 +173,14 @@ impl FeedEntry {
     }
 
     pub fn to_transfer(&self) -> Transfer {
+        let options = TransferOptions {
+            deadline_ms: self.deadline_ms,
+            message_digest: self.message_digest,
+            original_reference: self.original_reference,
+            is_linked: self.is_linked,
+        };
         Transfer {
+            options: options.into(),
             payer: self.payer,
             payee: self.payee,
             amount: self.amount,

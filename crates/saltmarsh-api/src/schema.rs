@@ -90,6 +90,11 @@ define_schemas! {
             "keys": {"type": "array", "items": {"$ref": "#/components/schemas/PublicKey"}},
         },
     });
+    AccountStatusSchema = json!({
+        "type": "string",
+        "description": "Which payments an account receives. Since protocol version 5.",
+        "enum": saltmarsh_types::AccountStatus::ALL.as_slice(),
+    });
     OutcomeSchema = json!({
         "type": "string",
         "description": "Only `settled` takes effect. Every other outcome is a final rejection.",

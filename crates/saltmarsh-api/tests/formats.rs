@@ -102,6 +102,10 @@ fn treats_an_error_code_of_a_later_version_as_retryable() {
 fn statement_csv_has_opening_and_closing_rows() {
     let (account, batch_id) = (AccountId(1), build_batch_id(1, 1));
     let transfer = FeedEntry {
+        deadline_ms: None,
+        message_digest: None,
+        original_reference: None,
+        is_linked: false,
         cursor: "4:2".parse().unwrap(),
         timestamp_ms: 99,
         participant: ParticipantId(0),

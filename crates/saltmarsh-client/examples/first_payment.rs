@@ -6,12 +6,7 @@ use saltmarsh_client::{AccountId, Participant, Transfer};
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let bank = Participant::from_config_file("devnet/client.toml")?;
     let (payer, payee) = (AccountId(0), AccountId(700));
-    let transfer = Transfer {
-        payer,
-        payee,
-        amount: 1250,
-        reference: None,
-    };
+    let transfer = Transfer::new(payer, payee, 1250);
     let receipt = bank.send_transfer(transfer).await?;
     println!("{} at height {}", receipt.outcome, receipt.cursor.height);
     println!(

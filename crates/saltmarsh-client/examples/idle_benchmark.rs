@@ -18,6 +18,7 @@ async fn time_payment_ms(bank: &Participant) -> i128 {
         payee: AccountId(1),
         amount: 1,
         reference: None,
+        options: Default::default(),
     };
     let started_at = Instant::now();
     let receipt = bank.send_transfer(transfer).await.unwrap();

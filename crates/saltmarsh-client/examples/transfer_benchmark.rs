@@ -22,6 +22,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             payee: AccountId(index % 1000),
             amount: 1,
             reference: Some(Reference(uuid::Uuid::from_u128(rand::random()))),
+            options: Default::default(),
         })
         .collect();
 

@@ -349,7 +349,7 @@ async fn verify_page(
             // The validator no longer retains the certificate of `finalized_height`.
             let mut requests = Vec::new();
             for claim in claims.blocks.iter().flat_map(|block| &block.receipts) {
-                if let ClaimedReceipts::Single { receipt, .. } = claim.content {
+                if let ClaimedReceipts::Single { receipt, .. } = &claim.content {
                     requests.push(ClaimRequest::for_transfer(receipt.batch_key, receipt.index));
                 }
             }

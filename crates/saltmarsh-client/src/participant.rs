@@ -205,6 +205,7 @@ impl Participant {
             payee: account,
             amount,
             reference,
+            options: Default::default(),
         })
         .await
     }
@@ -221,6 +222,7 @@ impl Participant {
             payee: AccountId::ISSUANCE,
             amount,
             reference,
+            options: Default::default(),
         })
         .await
     }

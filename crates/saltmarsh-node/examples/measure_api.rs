@@ -43,6 +43,7 @@ async fn fill_blocks(
                 payee: AccountId(rand::random_range(0..ACCOUNT_COUNT)),
                 amount: 1000,
                 reference: Some(Default::default()),
+                options: Default::default(),
             });
             let content = BatchContent::Transfers(transfers.collect());
             let batch = Batch::sign(

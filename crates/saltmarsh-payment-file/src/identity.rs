@@ -121,7 +121,7 @@ impl RunIdentity {
         let prefix = get_reference_prefix(registration_reference);
         let mut sort_keys = Vec::with_capacity(rows.len());
         for (row_index, row) in rows.iter().enumerate() {
-            let (transfer, time) = (row.transfer, row.execution_time);
+            let (transfer, time) = (row.transfer.clone(), row.execution_time);
             ensure!(
                 transfer.reference.map(get_reference_prefix) != Some(prefix),
                 "line {}: its reference was derived from run ID \"{run_id}\"; rows that are copied from results need a new --run-id",

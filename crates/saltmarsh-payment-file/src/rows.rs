@@ -165,7 +165,7 @@ impl<'a> Rows<'a> {
 }
 
 fn build_payment(file: &PaymentFile, identity: &RunIdentity, row_index: usize) -> Payment {
-    let transfer = file.rows[row_index].transfer;
+    let transfer = file.rows[row_index].transfer.clone();
     Payment {
         reference: identity.references[row_index],
         payer: transfer.payer,

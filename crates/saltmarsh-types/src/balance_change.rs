@@ -28,6 +28,7 @@ impl Transfer {
             payee,
             amount,
             reference: _,
+            options: _,
         } = *self;
         let amount = match outcome {
             Outcome::Settled => amount,
@@ -43,7 +44,13 @@ impl Transfer {
             | Outcome::GuardMismatch
             | Outcome::GuardRequired
             | Outcome::ParticipantSuspended
-            | Outcome::SuspensionMismatch => 0,
+            | Outcome::SuspensionMismatch
+            | Outcome::DeadlinePassed
+            | Outcome::PayerBlocked
+            | Outcome::PayeeBlocked
+            | Outcome::PayeeClosed
+            | Outcome::AcceptanceRequired
+            | Outcome::LinkedFailed => 0,
         };
         [
             BalanceChange {
@@ -79,6 +86,8 @@ pub fn list_balance_changes<'a>(
             | Operation::SetOfflineKey { .. }
             | Operation::SuspendParticipant { .. }
             | Operation::ResumeParticipant { .. }
+            | Operation::SetAccountStatus { .. }
+            | Operation::SetAccountFrozen { .. }
             | Operation::ChangeValidators(_) => &[],
         },
     };

@@ -8,6 +8,7 @@ pub mod json;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+mod account_restrictions;
 mod authority;
 mod balance_change;
 mod batch;
@@ -29,11 +30,13 @@ mod restart;
 mod rules;
 mod state;
 mod token_bucket;
+mod transfer;
 mod validator_change;
 mod validator_set;
 mod version;
 mod vote;
 
+pub use account_restrictions::*;
 pub use authority::*;
 pub use balance_change::*;
 pub use batch::*;
@@ -56,6 +59,7 @@ pub use rules::*;
 pub use saltmarsh_crypto::Digest;
 pub use state::*;
 pub use token_bucket::{RateLimit, TokenBucket};
+pub use transfer::*;
 pub use validator_change::*;
 pub use validator_set::*;
 pub use version::*;

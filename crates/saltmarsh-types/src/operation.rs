@@ -6,7 +6,8 @@ use saltmarsh_crypto::{PublicKey, SecretKey, Signature};
 
 use crate::codec::write_bytes;
 use crate::{
-    AccountId, Authority, Decode, DecodeError, Encode, Height, NetworkId, ParticipantId, Reader,
+    AccountId, AccountStatus, Authority, Decode, DecodeError, Encode, Height, NetworkId,
+    ParticipantId, Reader,
 };
 
 /// Largest encoded validator set change: new ML-DSA-44 keys for 850 validators, with the approvals.
@@ -58,6 +59,13 @@ pub enum Operation {
         /// The height of the latest suspension, so that a delayed resumption cannot end a later one.
         suspension_height: Height,
     },
+    /// Signed by the owner of `account`. It applies immediately.
+    SetAccountStatus {
+        account: AccountId,
+        status: AccountStatus,
+    },
+    /// Signed by the authority. It applies immediately.
+    SetAccountFrozen { account: AccountId, is_frozen: bool },
 }
 
 /// Returns the message with which the holder of `public_key` accepts it as the key of `participant`.
@@ -157,6 +165,16 @@ impl Encode for Operation {
                 participant.encode(output);
                 suspension_height.encode(output);
             }
+            Self::SetAccountStatus { account, status } => {
+                output.push(10);
+                account.encode(output);
+                status.encode(output);
+            }
+            Self::SetAccountFrozen { account, is_frozen } => {
+                output.push(11);
+                account.encode(output);
+                is_frozen.encode(output);
+            }
         }
     }
 }
@@ -196,6 +214,14 @@ impl Decode for Operation {
             9 => Self::ResumeParticipant {
                 participant: reader.read()?,
                 suspension_height: reader.read()?,
+            },
+            10 => Self::SetAccountStatus {
+                account: reader.read()?,
+                status: reader.read()?,
+            },
+            11 => Self::SetAccountFrozen {
+                account: reader.read()?,
+                is_frozen: reader.read()?,
             },
             kind => return Err(DecodeError::unsupported("operation kind", kind)),
         })

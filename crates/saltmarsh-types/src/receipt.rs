@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Batch, BatchKey, Decode, DecodeError, Encode, Reader, Transfer, impl_struct_codec};
 
-/// Largest encoded receipt, in bytes.
+/// Largest encoded receipt before protocol version 5, in bytes.
 pub const MAX_RECEIPT_BYTES: usize = 62;
+/// The most that a transfer's options add to its receipt, in bytes.
+pub const MAX_TRANSFER_OPTIONS_BYTES: usize = 8 + 32 + 16;
 
 /// The final result of one transfer or operation. Every value but `Settled` is a rejection, which
 /// changes nothing.
@@ -41,11 +43,24 @@ pub enum Outcome {
     ParticipantSuspended = 12,
     /// The participant to resume is not suspended, or its latest suspension has another height.
     SuspensionMismatch = 13,
+    /// The block's timestamp exceeds the transfer's `deadline_ms`.
+    DeadlinePassed = 14,
+    /// The payer is frozen.
+    PayerBlocked = 15,
+    /// The payee is frozen, or its owner is suspended.
+    PayeeBlocked = 16,
+    /// The payee has the status `closed`.
+    PayeeClosed = 17,
+    /// The payee has the status `acceptance_required` and another owner.
+    AcceptanceRequired = 18,
+    /// Another transfer of the linked group was rejected.
+    LinkedFailed = 19,
+    // 20 to 22 are reserved for holds: `held`, `hold_not_open` and `hold_rejected`.
 }
 
 impl Outcome {
     /// Every outcome, indexed by its code.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 20] = [
         Self::Settled,
         Self::PayerNotOwned,
         Self::UnknownAccount,
@@ -60,6 +75,12 @@ impl Outcome {
         Self::GuardRequired,
         Self::ParticipantSuspended,
         Self::SuspensionMismatch,
+        Self::DeadlinePassed,
+        Self::PayerBlocked,
+        Self::PayeeBlocked,
+        Self::PayeeClosed,
+        Self::AcceptanceRequired,
+        Self::LinkedFailed,
     ];
 
     pub fn is_settled(self) -> bool {
@@ -99,7 +120,7 @@ impl Decode for Outcome {
 }
 
 /// What a receipt reports the outcome of.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ReceiptSubject {
     Operation { batch_digest: Digest },
     Transfer(Transfer),
@@ -134,7 +155,7 @@ impl Decode for ReceiptSubject {
 }
 
 /// The record of one executed transfer or operation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Receipt {
     pub batch_key: BatchKey,
     /// The transfer's index in its batch.
@@ -154,7 +175,7 @@ impl Receipt {
             index: index as u16,
             is_last: index + 1 == batch.receipt_count(),
             subject: match batch.transfers().get(index) {
-                Some(&transfer) => ReceiptSubject::Transfer(transfer),
+                Some(transfer) => ReceiptSubject::Transfer(transfer.clone()),
                 None => ReceiptSubject::Operation {
                     batch_digest: batch.digest(),
                 },
@@ -165,8 +186,8 @@ impl Receipt {
 
     /// `None` for an operation.
     pub fn transfer(&self) -> Option<Transfer> {
-        match self.subject {
-            ReceiptSubject::Transfer(transfer) => Some(transfer),
+        match &self.subject {
+            ReceiptSubject::Transfer(transfer) => Some(transfer.clone()),
             ReceiptSubject::Operation { .. } => None,
         }
     }

@@ -48,6 +48,8 @@ pub struct ProtocolRules {
     /// The guard window is limited by its number of references. Otherwise it has a fixed number of
     /// blocks.
     pub counts_window_references: bool,
+    /// Accounts have a status and can be frozen, and a suspended participant's accounts receive nothing.
+    pub has_account_restrictions: bool,
 }
 
 impl ProtocolRules {
@@ -70,6 +72,7 @@ impl ProtocolRules {
         has_attested_block_time: false,
         has_large_blocks: false,
         counts_window_references: false,
+        has_account_restrictions: false,
     };
     const V2: Self = Self {
         header_version: HeaderVersion::V2,
@@ -99,6 +102,7 @@ impl ProtocolRules {
     const V5: Self = Self {
         has_large_blocks: true,
         counts_window_references: true,
+        has_account_restrictions: true,
         ..Self::V4
     };
 }

@@ -171,6 +171,13 @@ pub fn describe_operation(operation: &OperationJson) -> String {
         } => format!(
             "resumption of participant {participant}, suspended at height {suspension_height}"
         ),
+        OperationJson::SetAccountStatus { account, status } => {
+            format!("status {status} for account {account}")
+        }
+        OperationJson::SetAccountFrozen { account, is_frozen } => match is_frozen {
+            true => format!("freezing of account {account}"),
+            false => format!("unfreezing of account {account}"),
+        },
     }
 }
 

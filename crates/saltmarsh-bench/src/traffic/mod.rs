@@ -257,6 +257,7 @@ impl Traffic {
             payee,
             amount,
             reference,
+            options: Default::default(),
         }
     }
 }
@@ -284,6 +285,7 @@ pub fn sign_padding_batch(
         payee: AccountId(1),
         amount: u64::MAX,
         reference: Some(Reference(uuid::Uuid::max())),
+        options: Default::default(),
     }]);
     Batch::sign(network_id, key, &content, secret_key).expect("one transfer is within the limits")
 }

@@ -115,6 +115,7 @@ impl From<Payment> for Transfer {
             payee: payment.payee,
             amount: payment.amount,
             reference: Some(payment.reference),
+            options: Default::default(),
         }
     }
 }

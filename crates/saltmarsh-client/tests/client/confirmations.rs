@@ -24,7 +24,10 @@ async fn pay_reference(fixture: &Fixture) -> Reference {
         reference: Some(parse_reference("invoice-1")),
         ..build_transfer(0, PAYEE.0, 77)
     };
-    let receipt = fixture.build_participant().send_transfer(transfer).await;
+    let receipt = fixture
+        .build_participant()
+        .send_transfer(transfer.clone())
+        .await;
     assert_eq!(receipt.unwrap().outcome, Outcome::Settled);
     transfer.reference.unwrap()
 }

@@ -141,7 +141,7 @@ async fn finds_a_reference_that_the_nearest_validator_hides_or_misreports() {
         let (fixture, _) = start_with_entries().await;
         let receipt = fixture
             .build_participant()
-            .send_transfer(transfer)
+            .send_transfer(transfer.clone())
             .await
             .unwrap();
         fixture.network.set_behavior([0], behavior);
@@ -151,7 +151,7 @@ async fn finds_a_reference_that_the_nearest_validator_hides_or_misreports() {
             .entries
             .iter()
             .map(|entry| (entry.cursor, entry.to_transfer()));
-        assert_eq!(Vec::from_iter(actual), [(receipt.cursor, transfer)]);
+        assert_eq!(Vec::from_iter(actual), [(receipt.cursor, transfer.clone())]);
         assert_eq!(found.proof.unwrap().contents.list_receipts().count(), 1);
         let absent = client
             .find_transfers(parse_reference("invoice-2"))

@@ -27,7 +27,7 @@ async fn proves_transfers_batches_blocks_and_bundles() {
         .list_receipts()
         .map(|receipt| receipt.receipt().transfer())
         .collect();
-    assert_eq!(transfers, [Some(batch.transfers()[1])]);
+    assert_eq!(transfers, [Some(batch.transfers()[1].clone())]);
 
     let proof: Proof = fetch_binary(endpoint.build_get(paths::BLOCK_PROOF, &[&height])).await;
     assert_eq!(

@@ -12,6 +12,7 @@ fn build_row(payee: u32, amount: u64, reference: Option<Reference>) -> Row {
             payee: AccountId(payee),
             amount,
             reference,
+            options: Default::default(),
         },
         execution_time: TimeRange::default(),
     }
@@ -108,20 +109,26 @@ fn each_field_of_a_payment_changes_the_digest() {
         |row| row.execution_time.latest_ms += 1,
     ];
     for edit_row in edits {
-        let mut edited = row;
+        let mut edited = row.clone();
         edit_row(&mut edited);
-        assert_ne!(compute_tag(&[edited]), compute_tag(&[row]));
+        assert_ne!(
+            compute_tag(&[edited]),
+            compute_tag(std::slice::from_ref(&row))
+        );
     }
-    assert_ne!(compute_tag(&[row, row]), compute_tag(&[row]));
+    assert_ne!(
+        compute_tag(&[row.clone(), row.clone()]),
+        compute_tag(&[row])
+    );
 }
 
 #[test]
 fn refuses_an_own_reference_that_the_run_could_derive() {
     let row = build_row(700, 1, None);
-    let identity = build_identity("a", &[row, row]).unwrap();
+    let identity = build_identity("a", &[row.clone(), row.clone()]).unwrap();
     assert_ne!(identity.references[0], identity.references[1]);
     for reference in [identity.references[0], identity.registration_reference] {
-        let rows = [row, build_row(700, 1, Some(reference))];
+        let rows = [row.clone(), build_row(700, 1, Some(reference))];
         let error = build_identity("a", &rows).err().unwrap();
         assert!(error.to_string().contains("need a new --run-id"));
         assert!(build_identity("b", &rows).is_ok());

@@ -19,7 +19,7 @@ use super::table::Table;
 use super::values::ValueChecker;
 
 /// One payment of a file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Row {
     pub line_number: usize,
     /// Its reference is the row's *own reference*, which no other row of the file has.
@@ -98,6 +98,7 @@ impl<'a> RowParser<'a> {
                 payee: payee.ok()?,
                 amount: amount.ok()?,
                 reference: reference.ok()?,
+                options: Default::default(),
             },
             execution_time,
         })

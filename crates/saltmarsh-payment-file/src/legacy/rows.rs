@@ -134,7 +134,7 @@ impl OldFile {
         };
         let transfers = rows.iter().map(|row| Transfer {
             reference: row.transfer.reference.filter(is_own),
-            ..row.transfer
+            ..row.transfer.clone()
         });
         // Results that a later release restored have the references that release 0.1.0 or 0.2.0 ignored.
         if match_digest(transfers, version)? == DigestMatch::WithoutReferences
@@ -168,7 +168,8 @@ impl OldFile {
     /// The digest covers no date and no other column, so `input` can be the next period's equal file.
     /// Its details are therefore only copied to the export.
     fn from_input(input: &PaymentFile, version: &Version) -> Option<Self> {
-        let digest_match = match_digest(input.rows.iter().map(|row| row.transfer), version)?;
+        let digest_match =
+            match_digest(input.rows.iter().map(|row| row.transfer.clone()), version)?;
         let rows = input.rows.iter().enumerate().map(|(index, row)| {
             let own =
                 (row.transfer.reference).filter(|_| digest_match == DigestMatch::WithReferences);
@@ -216,6 +217,7 @@ impl ResultsRow {
                 payee: payee.parse().ok()?,
                 amount: amount.parse().ok()?,
                 reference: reference.parse().ok(),
+                options: Default::default(),
             },
             claim: match (status, batch_id.parse().ok(), outcome) {
                 ("rejected", Some(batch_id), Some(outcome)) => {

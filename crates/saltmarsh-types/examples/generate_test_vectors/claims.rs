@@ -112,7 +112,7 @@ fn get_balances(proof: &mut Proof) -> &mut BalanceClaims {
 }
 
 fn write_receipt_mutations(writer: &mut Writer, sample: &SampleHistory) {
-    let other_receipt = *get_receipt(&mut sample.chain.prove_receipts(5, &[(5, 2)]));
+    let other_receipt = get_receipt(&mut sample.chain.prove_receipts(5, &[(5, 2)])).clone();
     writer.add_mutations(
         &sample.chain.prove_receipts(5, &[(5, 3)]),
         &[
@@ -139,7 +139,7 @@ fn write_receipt_mutations(writer: &mut Writer, sample: &SampleHistory) {
                 get_block(proof).receipts[0].position += 8
             }),
             ("proof-of-another-transfer", RECEIPTS, &|proof| {
-                *get_receipt(proof) = other_receipt
+                *get_receipt(proof) = other_receipt.clone()
             }),
             ("reordered-receipt-path", RECEIPTS, &|proof| {
                 get_block(proof).receipt_siblings.swap(0, 1)

@@ -30,7 +30,7 @@ impl VerifiedProof {
     pub fn list_receipts(&self) -> impl Iterator<Item = VerifiedReceipt<'_>> {
         self.list_receipt_claims().flat_map(|(block, claim)| {
             let receipts = match &claim.content {
-                ClaimedReceipts::Single { receipt, .. } => vec![*receipt],
+                ClaimedReceipts::Single { receipt, .. } => vec![receipt.clone()],
                 ClaimedReceipts::Batch {
                     batch, outcomes, ..
                 } => list_receipts(std::slice::from_ref(batch), outcomes).collect(),
@@ -109,7 +109,7 @@ impl VerifiedBlock {
 }
 
 /// A final receipt. Its outcome may be a rejection.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub struct VerifiedReceipt<'a> {
     block: &'a VerifiedBlock,
     position: usize,

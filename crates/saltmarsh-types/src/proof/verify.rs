@@ -178,13 +178,13 @@ fn derive_receipts_root(
     let singles = claim
         .receipts
         .iter()
-        .filter_map(|claim| match claim.content {
-            ClaimedReceipts::Single { receipt, salt } => Some((receipt, salt)),
+        .filter_map(|claim| match &claim.content {
+            ClaimedReceipts::Single { receipt, salt } => Some((receipt, *salt)),
             ClaimedReceipts::Batch { .. } => None,
         });
     let salts = Vec::from_iter(singles.clone().map(|(_, salt)| salt));
     let mut single_hashes =
-        hash_receipt_leaves(singles.map(|(receipt, _)| receipt), &salts).into_iter();
+        hash_receipt_leaves(singles.map(|(receipt, _)| receipt.clone()), &salts).into_iter();
     let mut leaves = Vec::with_capacity(claim.receipts.len());
     for receipts in &claim.receipts {
         let positions = receipts.list_positions();

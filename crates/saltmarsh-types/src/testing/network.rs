@@ -213,6 +213,7 @@ pub fn build_transfer(payer: u32, payee: u32, amount: u64) -> Transfer {
         payee: AccountId(payee),
         amount,
         reference: None,
+        options: Default::default(),
     }
 }
 

@@ -130,6 +130,7 @@ async fn settle_batch(
             payee: get_account(signer + 1, index),
             amount: 1250 + u64::from(index),
             reference: None,
+            options: Default::default(),
         })
         .collect();
     tokio::time::sleep_until(scheduled_at.into()).await;

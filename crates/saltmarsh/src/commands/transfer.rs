@@ -199,14 +199,15 @@ impl PaymentArguments {
             payee,
             amount: self.amount.context("--amount is required")?,
             reference: self.reference,
+            options: Default::default(),
         };
         let started_at = Instant::now();
-        let Some(payment) = Payment::from_transfer(transfer) else {
+        let Some(payment) = Payment::from_transfer(transfer.clone()) else {
             ensure!(
                 !self.retry_rejected,
                 "--retry-rejected requires --reference; without one, each command is a new transfer"
             );
-            let receipt = self.submit_transfer(&participant, transfer).await?;
+            let receipt = self.submit_transfer(&participant, transfer.clone()).await?;
             return self
                 .report_result(&participant, transfer, receipt, false, started_at)
                 .await;
@@ -259,7 +260,7 @@ impl PaymentArguments {
         let is_already_paid = is_repeated && outcome.is_settled();
         let report = json!({
             "outcome": outcome,
-            "transfer": TransferJson::from(transfer),
+            "transfer": TransferJson::from(transfer.clone()),
             "participant": participant.id(),
             "batch_id": batch_id,
             "index": receipt.index,

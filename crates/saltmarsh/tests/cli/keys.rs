@@ -150,7 +150,7 @@ async fn faulty_signer_sends_nothing_and_the_outbox_pays_after_it_recovers() {
         (None, "offline"),
     ] {
         *signer.secret_key.lock() = key;
-        let error = bank.send_transfer(transfer).await.unwrap_err();
+        let error = bank.send_transfer(transfer.clone()).await.unwrap_err();
         assert!(
             matches!(&error, SubmitError::Signer(reason) if reason.contains(expected)),
             "{error}"
@@ -161,7 +161,7 @@ async fn faulty_signer_sends_nothing_and_the_outbox_pays_after_it_recovers() {
         ..OutboxOptions::default()
     };
     let outbox = Outbox::open(bank, options).await.unwrap();
-    let payment = Payment::from_transfer(transfer).unwrap();
+    let payment = Payment::from_transfer(transfer.clone()).unwrap();
     assert!(matches!(
         outbox.send_payment(payment).await,
         Err(OutboxError::Submit(SubmitError::Signer(_)))

@@ -65,6 +65,7 @@ impl Encode for UnreferencedTransfer {
             payee,
             amount,
             reference: None,
+            options: Default::default(),
         }
         .encode(output);
         self.batch_id.encode(output);

@@ -25,7 +25,7 @@ const TABLE: &str = "payer,payee,amount\n0,700,12.50\n1,701,7.50\n";
 
 impl PaymentFile {
     fn list_transfers(&self) -> Vec<Transfer> {
-        self.rows.iter().map(|row| row.transfer).collect()
+        self.rows.iter().map(|row| row.transfer.clone()).collect()
     }
 
     fn list_line_numbers(&self) -> Vec<usize> {

@@ -4,10 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use saltmarsh_api::{OperationJson, TransferJson};
+use saltmarsh_api::OperationJson;
 use saltmarsh_client::Client;
 use saltmarsh_crypto::generate_seed;
-use saltmarsh_types::{AccountId, Authority, Digest, ParticipantId, ProposalContext, Reference};
+use saltmarsh_types::{
+    AccountId, Authority, Digest, ParticipantId, ProposalContext, Reference, Transfer,
+};
 
 use super::proposal::{Proposal, ProposedAction};
 use super::read_authority;
@@ -101,12 +103,11 @@ struct SupplyArguments {
 
 impl SupplyArguments {
     fn build_action(&self, payer: AccountId, payee: AccountId) -> ProposedAction {
-        ProposedAction::Transfer(TransferJson {
-            payer,
-            payee,
-            amount: self.amount,
+        let transfer = Transfer {
             reference: self.reference,
-        })
+            ..Transfer::new(payer, payee, self.amount)
+        };
+        ProposedAction::Transfer(transfer.into())
     }
 }
 
