@@ -13,6 +13,7 @@ pub mod paths;
 pub mod report;
 #[cfg(feature = "openapi")]
 pub mod schema;
+pub mod stream;
 
 mod address_proof;
 mod batch;

@@ -10,6 +10,9 @@ use std::fmt::{Display, Write};
 /// follows when the status is terminal, `wait_ms` has elapsed, or the validator loses its connected
 /// quorum. A batch that has executed or expired gets its status, not an error.
 pub const BATCHES: &str = "/v1/batches";
+/// POST [`RequestFrame`](crate::stream::RequestFrame)s, with `StreamQuery`; returns
+/// [`ResponseFrame`](crate::stream::ResponseFrame)s.
+pub const BATCH_STREAM: &str = "/v1/batches/stream";
 /// `BatchQuery`; returns `BatchResponse`. The response head is sent before waiting.
 pub const BATCH: &str = "/v1/batches/{participant}/{batch_id}";
 /// Returns `AccountResponse`.

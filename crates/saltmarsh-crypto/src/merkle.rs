@@ -68,6 +68,15 @@ impl MerkleTree {
         self.levels[0].len()
     }
 
+    /// Returns the node `index` of `level`. Level 0 has the leaf hashes.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the tree has no such node.
+    pub fn get_node(&self, level: usize, index: usize) -> Digest {
+        self.levels[level][index]
+    }
+
     /// Returns the inclusion path of leaf `index`.
     ///
     /// # Panics

@@ -8,8 +8,8 @@ use saltmarsh_crypto::{Digest, Signature, generate_salts};
 use super::multiproof::PathNodes;
 use crate::{
     AccountId, AccountRecord, BalanceClaims, Batch, BatchContent, BatchKey, BlockClaim,
-    ClaimedHeader, ClaimedReceipts, Claims, ExecutedBlock, Header, Height, Receipt, ReceiptClaim,
-    StateSummary, hash_account_leaves, hash_history_leaf, hash_receipts,
+    ClaimedHeader, ClaimedReceipts, Claims, ExecutedBlock, Header, Height, Outcome, Receipt,
+    ReceiptClaim, StateSummary, hash_account_leaves, hash_history_leaf, hash_receipts,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +35,26 @@ impl ExecutedBlock {
     /// Returns the tree whose root is `receipts_root`.
     pub fn build_receipts_tree(&self) -> MerkleTree {
         MerkleTree::new(hash_receipts(&self.batches, &self.outcomes))
+    }
+}
+
+impl ReceiptClaim {
+    /// Returns the claim that `signed_batch` executed with `outcomes`, from receipt `position` on.
+    pub fn for_batch(signed_batch: &Batch, position: u16, outcomes: Vec<Outcome>) -> Self {
+        let content = match signed_batch.content().clone() {
+            BatchContent::GuardedTransfers { transfers, .. } => BatchContent::Transfers(transfers),
+            content => content,
+        };
+        let batch = Batch::assemble(signed_batch.key(), &content, |_| Signature::new())
+            .expect("the content of a batch is well formed");
+        Self {
+            position,
+            content: ClaimedReceipts::Batch {
+                batch,
+                salt_key: signed_batch.derive_salt_key(),
+                outcomes,
+            },
+        }
     }
 }
 
@@ -147,20 +167,8 @@ impl ClaimsBuilder {
                 height: block.header.height,
                 key: *key,
             })?;
-        let content = match executed.batch.content().clone() {
-            BatchContent::GuardedTransfers { transfers, .. } => BatchContent::Transfers(transfers),
-            content => content,
-        };
-        let batch = Batch::assemble(*key, &content, |_| Signature::new())
-            .expect("the content of a batch is well formed");
-        let claim = ReceiptClaim {
-            position: executed.first_receipt_index as u16,
-            content: ClaimedReceipts::Batch {
-                batch,
-                salt_key: executed.batch.derive_salt_key(),
-                outcomes: executed.outcomes.to_vec(),
-            },
-        };
+        let position = executed.first_receipt_index as u16;
+        let claim = ReceiptClaim::for_batch(executed.batch, position, executed.outcomes.to_vec());
         self.insert_receipts(block, history_path, vec![claim], receipts_tree)
     }
 

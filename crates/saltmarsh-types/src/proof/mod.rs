@@ -18,6 +18,7 @@ pub use builder::*;
 pub use claims::*;
 pub use error::*;
 pub use file::*;
+pub use multiproof::build_tree_multiproof;
 pub use transition::*;
 pub use verified::*;
 pub use verify::*;

@@ -73,6 +73,18 @@ fn list_sibling_ids(indexes: impl IntoIterator<Item = u64>, leaf_count: u64) -> 
     sibling_ids
 }
 
+/// Returns the multiproof of the leaves `indexes` of `tree`. It is empty unless they are strictly
+/// ascending and in range.
+pub fn build_tree_multiproof(
+    tree: &merkle::MerkleTree,
+    indexes: impl IntoIterator<Item = u64>,
+) -> Vec<Digest> {
+    list_sibling_ids(indexes, tree.leaf_count() as u64)
+        .into_iter()
+        .map(|(level, index)| tree.get_node(level as usize, index as usize))
+        .collect()
+}
+
 /// The nodes of the inclusion paths collected for one tree.
 #[derive(Debug, Default)]
 pub(super) struct PathNodes(BTreeMap<NodeId, Digest>);
@@ -126,7 +138,8 @@ mod tests {
                 let compute = |siblings: &[Digest]| {
                     compute_root(leaves.clone(), leaf_count, siblings, |_, _| {})
                 };
-                let siblings = nodes.build_multiproof(indexes, leaf_count);
+                let siblings = nodes.build_multiproof(indexes.clone(), leaf_count);
+                assert_eq!(build_tree_multiproof(&tree, indexes), siblings);
                 assert_eq!(compute(&siblings), Some(tree.root()));
                 assert_eq!(compute(&[&siblings[..], &[Digest::ZERO]].concat()), None);
                 if let Some((_, truncated)) = siblings.split_last() {

@@ -1,5 +1,7 @@
 //! The JSON and text forms, which are a stable interface.
 
+mod stream;
+
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use saltmarsh_api::*;
