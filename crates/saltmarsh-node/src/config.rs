@@ -1,6 +1,7 @@
 //! The node's TOML file. Unknown keys are errors, and relative paths start at the file's directory.
 
 mod archive;
+mod sizing;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -8,12 +9,12 @@ use std::path::{Path, PathBuf};
 
 use saltmarsh_api::files::{OPERATOR_TOKEN_FILE_NAME, read_toml, write_toml};
 use saltmarsh_engine::sync::SyncConfig;
-use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::ArchiveConfig;
 pub(crate) use self::archive::ArchiveLocation;
+pub(crate) use self::sizing::{ApiLimits, Machine};
 use crate::error::{IoContext, NodeError, Result};
 
 const DEFAULT_PEER_PORT: u16 = 7400;
@@ -80,7 +81,7 @@ impl Default for PeerConfig {
     }
 }
 
-/// The HTTP API.
+/// The HTTP API. The validator derives each limit that is `None` from its machine and its network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
@@ -95,13 +96,13 @@ pub struct ApiConfig {
     /// Whether a TLS client needs X25519MLKEM768 for routes with payment data.
     pub require_hybrid_key_exchange: bool,
     /// Bound on the memory of all connections, requests and bodies together.
-    pub max_memory_bytes: usize,
-    pub worker_threads: usize,
+    pub max_memory_bytes: Option<usize>,
+    pub worker_threads: Option<usize>,
     /// Threads that build proofs and read the disk.
     pub blocking_threads: usize,
-    pub max_connections: usize,
+    pub max_connections: Option<usize>,
     /// Bound for one IPv4 address or IPv6 /64 prefix. Loopback is exempt.
-    pub max_connections_per_address: usize,
+    pub max_connections_per_address: Option<usize>,
     /// Bound on requests in progress, and separately on those that wait for finality.
     pub max_concurrent_requests: usize,
     /// Sustained requests per second of one access token, with a burst of as many.
@@ -121,11 +122,11 @@ impl Default for ApiConfig {
             tls_key_file: None,
             access_tokens_file: None,
             require_hybrid_key_exchange: true,
-            max_memory_bytes: 1 << 30,
-            worker_threads: 1,
+            max_memory_bytes: None,
+            worker_threads: None,
             blocking_threads: 2,
-            max_connections: 1024,
-            max_connections_per_address: 256,
+            max_connections: None,
+            max_connections_per_address: None,
             max_concurrent_requests: 16_384,
             max_requests_per_s: 50_000,
             read_timeout_ms: 10_000,
@@ -145,8 +146,8 @@ pub struct StorageConfig {
     pub max_payload_bytes: Option<u64>,
     /// Allows the two keys above without an archive, which loses the pruned payloads.
     pub prune_without_archive: bool,
-    /// Memory for decoded blocks.
-    pub cache_size_bytes: usize,
+    /// Memory for decoded blocks. By default it follows the network's payload rate.
+    pub cache_size_bytes: Option<usize>,
 }
 
 impl Default for StorageConfig {
@@ -156,7 +157,7 @@ impl Default for StorageConfig {
             max_payload_age_s: None,
             max_payload_bytes: None,
             prune_without_archive: false,
-            cache_size_bytes: BlockStoreConfig::default().cache_size_bytes,
+            cache_size_bytes: None,
         }
     }
 }
@@ -306,14 +307,22 @@ impl NodeConfig {
     pub fn validate(&self) -> Result<()> {
         let api = &self.api;
         let bounded_values = [
-            ("api.worker_threads", api.worker_threads as u64, 256),
+            (
+                "api.worker_threads",
+                api.worker_threads.unwrap_or(1) as u64,
+                256,
+            ),
             ("api.blocking_threads", api.blocking_threads as u64, 256),
             (
                 "api.max_connections_per_address",
-                api.max_connections_per_address as u64,
+                api.max_connections_per_address.unwrap_or(1) as u64,
                 1 << 20,
             ),
-            ("api.max_connections", api.max_connections as u64, 1 << 20),
+            (
+                "api.max_connections",
+                api.max_connections.unwrap_or(1) as u64,
+                1 << 20,
+            ),
             (
                 "api.max_concurrent_requests",
                 api.max_concurrent_requests as u64,
@@ -355,12 +364,10 @@ impl NodeConfig {
         ];
         let rates = rates.map(|(key, value)| (key, value, RATE_RANGE_BYTES_PER_S));
         let bounded_values = bounded_values.map(|(key, value, maximum)| (key, value, 1..=maximum));
-        let memory = (
-            "api.max_memory_bytes",
-            api.max_memory_bytes as u64,
-            MEMORY_RANGE_BYTES,
-        );
-        for (key, value, range) in bounded_values.into_iter().chain(rates).chain([memory]) {
+        let memory = api
+            .max_memory_bytes
+            .map(|bytes| ("api.max_memory_bytes", bytes as u64, MEMORY_RANGE_BYTES));
+        for (key, value, range) in bounded_values.into_iter().chain(rates).chain(memory) {
             if !range.contains(&value) {
                 let (minimum, maximum) = range.into_inner();
                 return Err(NodeError::Config(format!(

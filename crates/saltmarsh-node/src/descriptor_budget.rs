@@ -48,13 +48,22 @@ pub(crate) struct DescriptorBudget {
 
 impl DescriptorBudget {
     /// Fails if `RLIMIT_NOFILE` is below the sum of the smallest shares.
-    pub fn from_process_limit(config: &ApiConfig, validator_count: usize) -> Result<Self> {
+    pub fn from_process_limit(
+        config: &ApiConfig,
+        max_connections: usize,
+        validator_count: usize,
+    ) -> Result<Self> {
         let limit = getrlimit(Resource::Nofile).current;
         let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-        Self::divide_limit(limit, config, validator_count)
+        Self::divide_limit(limit, config, max_connections, validator_count)
     }
 
-    fn divide_limit(limit: usize, config: &ApiConfig, validator_count: usize) -> Result<Self> {
+    fn divide_limit(
+        limit: usize,
+        config: &ApiConfig,
+        max_connections: usize,
+        validator_count: usize,
+    ) -> Result<Self> {
         let storage_count = count_storage_descriptors(config);
         let peer_count = DESCRIPTORS_PER_PEER * validator_count + MIN_PENDING_HANDSHAKES;
         let mut api = MIN_API_DESCRIPTORS;
@@ -69,7 +78,7 @@ impl DescriptorBudget {
         };
         let mut available_count = spare_count - spare_count / TRANSPORT_SHARE_DIVISOR;
         for (count, max_count) in [
-            (&mut api.open_count, config.max_connections),
+            (&mut api.open_count, max_connections),
             (&mut api.queued_count, MAX_QUEUED_CONNECTIONS),
             (&mut api.closing_count, MAX_CLOSING_CONNECTIONS),
         ] {
@@ -95,13 +104,15 @@ mod tests {
     #[test]
     fn every_accepted_limit_leaves_the_shares_of_storage_and_peers() {
         for (max_connections, validator_count) in [(1, 1), (1024, 4), (1 << 20, 151)] {
-            let config = ApiConfig {
-                max_connections,
-                ..ApiConfig::default()
-            };
+            let config = ApiConfig::default();
             let peer_count = DESCRIPTORS_PER_PEER * validator_count + MIN_PENDING_HANDSHAKES;
             for limit in (0..12_000).chain([usize::MAX]) {
-                let result = DescriptorBudget::divide_limit(limit, &config, validator_count);
+                let result = DescriptorBudget::divide_limit(
+                    limit,
+                    &config,
+                    max_connections,
+                    validator_count,
+                );
                 assert_eq!(result.is_ok(), limit >= 632 + 16 * validator_count);
                 if let Ok(DescriptorBudget {
                     transport_count,
@@ -120,8 +131,9 @@ mod tests {
     #[test]
     fn limit_of_the_systemd_unit_suffices_for_the_largest_validator_set() {
         let validator_count = saltmarsh_types::MAX_VALIDATORS;
-        let budget = DescriptorBudget::divide_limit(65_536, &ApiConfig::default(), 4).unwrap();
+        let budget =
+            DescriptorBudget::divide_limit(65_536, &ApiConfig::default(), 16_384, 4).unwrap();
         assert!(budget.transport_count >= DESCRIPTORS_PER_PEER * validator_count + 1024);
-        assert_eq!(budget.api.compute_total(), 1024 + 1024 + 4096);
+        assert_eq!(budget.api.compute_total(), 16_384 + 1024 + 4096);
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::archive_store::ArchiveStore;
 use crate::chain::ChainSnapshot;
-use crate::config::NodeConfig;
+use crate::config::{ApiLimits, NodeConfig};
 use crate::disk_monitor::DiskMonitor;
 use crate::error::{IoContext, Result};
 #[cfg(feature = "hooks")]
@@ -84,6 +84,7 @@ pub(crate) struct MonitorStatus {
 
 pub(crate) struct NodeState {
     pub config: NodeConfig,
+    pub api_limits: ApiLimits,
     pub own_id: ValidatorId,
     pub services: Arc<Services>,
     /// A handle to `services.block_store` whose reads of pruned blocks wait for `archive`.

@@ -36,7 +36,7 @@ async fn start_protected_network(configure: impl FnOnce(&mut NetworkSpec)) -> Te
             api_listen_address,
             ..endpoints
         }]);
-        spec.node_config.api.max_connections = MAX_CONNECTIONS;
+        spec.node_config.api.max_connections = Some(MAX_CONNECTIONS);
         spec.node_config.api.max_concurrent_requests = MAX_CONCURRENT_REQUESTS;
         spec.node_config.api.read_timeout_ms = 3_600_000;
         configure(spec);
@@ -300,7 +300,7 @@ async fn feed_cursor_does_not_reveal_the_blocks_of_a_foreign_account() {
         .await;
     cluster.stop_validator(0);
     let mut config = cluster.load_config(0);
-    config.storage.cache_size_bytes = 0;
+    config.storage.cache_size_bytes = Some(0);
     let layout = cluster.network.layout.clone();
     config.save(&layout.get_node_config_file(0)).unwrap();
     cluster.start_validator(0);

@@ -121,7 +121,7 @@ async fn running_and_queued_jobs_retain_no_balances() {
 async fn claimed_batches_count_with_their_decoded_size() {
     let cluster = TestCluster::start(1, |spec| {
         spec.parameters.block_interval_ms = 5;
-        spec.node_config.api.max_memory_bytes = 256 << 20;
+        spec.node_config.api.max_memory_bytes = Some(256 << 20);
     })
     .await;
     // The client's share is 36 MiB. These have 4 MB of encodings, and 38 MB of decoded transfers.

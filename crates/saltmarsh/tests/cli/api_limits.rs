@@ -22,7 +22,7 @@ const END_HEADERS: u8 = 4;
 
 fn start_validator() -> (Network, SocketAddr) {
     let mut network = Network::generate(1, |spec| {
-        spec.node_config.api.max_memory_bytes = MAX_MEMORY_BYTES;
+        spec.node_config.api.max_memory_bytes = Some(MAX_MEMORY_BYTES);
         spec.node_config.api.read_timeout_ms = 3_600_000;
     });
     network.start_validators();

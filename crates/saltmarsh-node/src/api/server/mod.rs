@@ -134,13 +134,13 @@ fn run_runtime(
     descriptors: ApiDescriptors,
     acceptor: SharedAcceptor,
 ) -> io::Result<()> {
-    let (node, config) = (&api.node, &api.node.config.api);
-    let mut builder = match config.worker_threads {
+    let (node, limits) = (&api.node, &api.node.api_limits);
+    let mut builder = match limits.worker_threads {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
     let runtime = builder
-        .worker_threads(config.worker_threads)
+        .worker_threads(limits.worker_threads)
         .thread_name("api-io")
         .enable_all()
         .build()?;
@@ -193,9 +193,9 @@ fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 
 /// Reduces `max_connections` to the API's shares of descriptors and memory.
 fn get_connection_limits(node: &NodeState, descriptors: ApiDescriptors) -> ConnectionLimits {
-    let config = &node.config.api;
-    let budget = MemoryBudget::new(config);
-    let mut max_connections = config.max_connections;
+    let limits = &node.api_limits;
+    let budget = MemoryBudget::new(limits);
+    let mut max_connections = limits.max_connections;
     for (setting, available_count) in [
         ("RLIMIT_NOFILE", descriptors.open_count),
         (
@@ -203,7 +203,7 @@ fn get_connection_limits(node: &NodeState, descriptors: ApiDescriptors) -> Conne
             budget.connection_bytes / CONNECTION_MEMORY_BYTES,
         ),
     ] {
-        if available_count < config.max_connections {
+        if available_count < limits.max_connections {
             tracing::warn!(
                 available_count,
                 "{setting} is too low for api.max_connections"
@@ -213,7 +213,7 @@ fn get_connection_limits(node: &NodeState, descriptors: ApiDescriptors) -> Conne
     }
     ConnectionLimits {
         max_connections,
-        max_connections_per_address: config.max_connections_per_address,
+        max_connections_per_address: limits.max_connections_per_address,
         max_request_bytes: budget.request_bytes,
     }
 }

@@ -31,7 +31,7 @@ use self::certificate_sessions::CertificateSessions;
 use self::proof_cache::ProofCache;
 use self::shared_transitions::SharedTransitions;
 use self::worker_pool::WorkerPool;
-use crate::config::ApiConfig;
+use crate::config::ApiLimits;
 use crate::state::NodeState;
 
 const MAX_QUEUED_JOBS: usize = 1024;
@@ -52,8 +52,8 @@ pub struct MemoryBudget {
 }
 
 impl MemoryBudget {
-    pub fn new(config: &ApiConfig) -> Self {
-        let sixteenth = config.max_memory_bytes / 16;
+    pub fn new(limits: &ApiLimits) -> Self {
+        let sixteenth = limits.max_memory_bytes / 16;
         Self {
             connection_bytes: 8 * sixteenth,
             request_bytes: 3 * sixteenth,
@@ -100,9 +100,10 @@ pub struct ApiState {
 impl ApiState {
     pub fn new(node: Arc<NodeState>, get_latest_set: LatestSetFn) -> Self {
         let config = &node.config.api;
-        let budget = MemoryBudget::new(config);
+        let budget = MemoryBudget::new(&node.api_limits);
         // Each connection has one. The rest is for those of closed connections.
-        let max_public_jobs = config
+        let max_public_jobs = node
+            .api_limits
             .max_connections
             .saturating_mul(2)
             .max(MAX_QUEUED_JOBS);
