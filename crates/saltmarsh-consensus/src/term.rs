@@ -3,7 +3,7 @@
 use saltmarsh_types::{ValidatorSet, View, impl_struct_codec};
 
 const VIEWS_PER_TERM: u64 = 10_000;
-/// Notarize votes may run ahead by the blocks of this duration.
+/// Before protocol version 5, notarize votes may run ahead by the blocks of this duration.
 const LOOKAHEAD_MS: u64 = 800;
 const MIN_LOOKAHEAD_VIEWS: u64 = 5;
 const MAX_LOOKAHEAD_VIEWS: u64 = 16;
@@ -35,11 +35,16 @@ impl TermLayout {
                 lookahead: 0,
             };
         }
+        let lookahead = if validators.rules().has_fixed_lookahead {
+            MAX_LOOKAHEAD_VIEWS
+        } else {
+            LOOKAHEAD_MS
+                .div_ceil(validators.parameters().block_interval_ms.max(1))
+                .clamp(MIN_LOOKAHEAD_VIEWS, MAX_LOOKAHEAD_VIEWS)
+        };
         Self {
             views_per_term: VIEWS_PER_TERM,
-            lookahead: LOOKAHEAD_MS
-                .div_ceil(validators.parameters().block_interval_ms.max(1))
-                .clamp(MIN_LOOKAHEAD_VIEWS, MAX_LOOKAHEAD_VIEWS),
+            lookahead,
         }
     }
 

@@ -197,6 +197,12 @@ impl Connection {
         Ok(())
     }
 
+    /// Raises the message rate by the messages that `byte_count` useful bytes justify.
+    pub fn grant_messages(&mut self, byte_count: usize, now: Instant) {
+        self.message_bucket
+            .add_tokens(byte_count / MIN_FRAGMENT_BYTES, now);
+    }
+
     /// Whether the message rate allows a read.
     pub fn may_read(&self, now: Instant) -> bool {
         self.message_bucket.has_token(now)

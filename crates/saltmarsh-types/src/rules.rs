@@ -45,6 +45,9 @@ pub struct ProtocolRules {
     pub has_attested_block_time: bool,
     /// `max_block_transfers` can exceed its default.
     pub has_large_blocks: bool,
+    /// Notarize votes may run 16 views ahead, so that the payload window limits the pipeline. Otherwise
+    /// that number follows from the block interval.
+    pub has_fixed_lookahead: bool,
     /// The guard window is limited by its number of references. Otherwise it has a fixed number of
     /// blocks.
     pub counts_window_references: bool,
@@ -71,6 +74,7 @@ impl ProtocolRules {
         has_max_checkpoint_distance: false,
         has_attested_block_time: false,
         has_large_blocks: false,
+        has_fixed_lookahead: false,
         counts_window_references: false,
         has_account_restrictions: false,
     };
@@ -101,6 +105,7 @@ impl ProtocolRules {
     };
     const V5: Self = Self {
         has_large_blocks: true,
+        has_fixed_lookahead: true,
         counts_window_references: true,
         has_account_restrictions: true,
         ..Self::V4

@@ -1,5 +1,7 @@
 //! Voting for proposals (V2).
 
+use std::time::Duration;
+
 use saltmarsh_types::{Digest, Encode, Header, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Consensus, MAX_UNFINALIZED_DEPTH};
@@ -138,8 +140,7 @@ impl Consensus {
         let round_trip = self
             .leader()
             .and_then(|leader| self.peers.get_round_trip(leader));
-        self.window
-            .record_block(view, header, arrived_at, round_trip.unwrap_or_default() / 2);
+        self.record_voted_block(view, header, arrived_at, round_trip.unwrap_or_default() / 2);
         for peer in self
             .subscriptions
             .list_header_subscribers(self.layout.get_term(view))
@@ -148,6 +149,21 @@ impl Consensus {
         }
         self.broadcast_vote(Vote::notarize(self.epoch(), view, digest), own_shard);
         self.payloads.offer_header(&self.inbox, digest, header);
+    }
+
+    /// Records this validator's vote for a block that arrived `leader_delay` after it was proposed.
+    pub(super) fn record_voted_block(
+        &mut self,
+        view: View,
+        header: &Header,
+        arrived_at: Duration,
+        leader_delay: Duration,
+    ) {
+        let proposed_at = arrived_at.saturating_sub(leader_delay);
+        self.window
+            .record_block(view, header.payload_size as usize, proposed_at);
+        self.rate_cap.record_block(header, arrived_at);
+        self.vote_times.record_vote(view, arrived_at);
     }
 
     /// Returns the block that a proposal for `view` with `parent_view` must extend.
@@ -192,7 +208,7 @@ impl Consensus {
         let is_exempt_from_window =
             header.is_epoch_boundary() || self.pacemaker.backoff.is_stalled();
         header.view != view
-            || (self.clock.poll_timer(self.window.get_vote_time(header))
+            || (self.clock.poll_timer(self.rate_cap.get_vote_time(header))
                 && (is_exempt_from_window
                     || self.window.admits_payload(header.payload_size as usize)))
     }

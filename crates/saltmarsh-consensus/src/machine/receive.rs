@@ -193,10 +193,6 @@ impl Consensus {
                 vote.view.min(self.view()),
             );
         }
-        if vote.kind == VoteKind::Notarize {
-            self.window
-                .record_peer_vote(self.clock.now(), sender, vote.view);
-        }
         if self.accepts_vote(&vote) {
             let is_verified = self.votes.detect_equivocation(&message.signed)?;
             // Honest peers rarely repeat a vote, so a flood is noticed before a quorum forms.

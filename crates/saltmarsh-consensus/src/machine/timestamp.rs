@@ -1,9 +1,45 @@
 //! The time of this validator's blocks, given its peers' clocks (L5).
 
-use saltmarsh_types::{Header, ValidatorIndex, VoteKind};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use saltmarsh_types::{Header, ValidatorIndex, ValidatorSet, View, VoteKind};
 
 use super::Consensus;
 use super::elect::SHORT_TERMS_BEFORE_ROTATION;
+
+/// When the blocks that this validator recently voted for arrived.
+pub(super) struct VoteTimes {
+    /// Half of `view_timeout_ms`. A peer's vote is overdue this long after the arrival.
+    vote_timeout: Duration,
+    recent_views: VecDeque<(Duration, View)>,
+    /// The latest view that has left `recent_views`.
+    overdue_view: View,
+}
+
+impl VoteTimes {
+    pub fn new(validators: &ValidatorSet) -> Self {
+        Self {
+            vote_timeout: Duration::from_millis(validators.parameters().view_timeout_ms) / 2,
+            recent_views: VecDeque::new(),
+            overdue_view: View(0),
+        }
+    }
+
+    pub fn record_vote(&mut self, view: View, arrived_at: Duration) {
+        self.overdue_view = self.get_overdue_view(arrived_at);
+        self.recent_views
+            .retain(|(time, _)| *time + self.vote_timeout >= arrived_at);
+        self.recent_views.push_back((arrived_at, view));
+    }
+
+    /// Returns the highest view whose votes are overdue.
+    fn get_overdue_view(&self, now: Duration) -> View {
+        let mut views = self.recent_views.iter();
+        let entry = views.rfind(|(time, _)| *time + self.vote_timeout < now);
+        entry.map_or(self.overdue_view, |(_, view)| *view)
+    }
+}
 
 impl Consensus {
     /// Returns this validator's clock, or the time that its peers attest if that is later (V2, L5).
@@ -59,7 +95,7 @@ impl Consensus {
 
     /// Whether `peer` has not voted for a block that this validator voted for over T / 2 ago.
     fn is_vote_overdue(&self, peer: ValidatorIndex) -> bool {
-        let overdue_view = self.window.get_overdue_view(self.clock.now());
+        let overdue_view = self.vote_times.get_overdue_view(self.clock.now());
         let latest_vote = self.votes.get_latest_vote(peer, VoteKind::Notarize);
         let view = latest_vote.map(|signed| signed.vote.view);
         view.filter(|&view| self.pacemaker.is_in_window(view))

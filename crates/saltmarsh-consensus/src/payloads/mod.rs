@@ -1,6 +1,7 @@
 //! Proposals, shards and blocks, from their arrival until they are final.
 
 mod inbox;
+mod rate_cap;
 mod store;
 mod subscriptions;
 #[cfg(test)]
@@ -8,6 +9,7 @@ mod tests;
 mod window;
 
 pub(crate) use self::inbox::{PayloadInbox, ReceivedProposal};
+pub(crate) use self::rate_cap::RateCap;
 pub(crate) use self::store::{MissingBlock, PayloadStore, RECENT_BLOCK_COUNT};
 pub(crate) use self::subscriptions::ShardSubscriptions;
 pub use self::window::MIN_FULL_BUDGET_BYTES;

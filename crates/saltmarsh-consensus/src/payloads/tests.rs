@@ -2,10 +2,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltmarsh_types::testing::{TestConfig, TestNetwork};
-use saltmarsh_types::{Block, Digest, Header, Parameters, ValidatorIndex, View};
+use saltmarsh_types::{Block, Digest, Header, ValidatorIndex, View};
 
-use super::{PayloadInbox, PayloadStore, PayloadWindow};
-use crate::testing::MILLISECOND;
+use super::{PayloadInbox, PayloadStore, PayloadWindow, RateCap};
+use crate::testing::{MILLISECOND, build_validators};
 use crate::{Application, Backlog, BuildRequest, Coder, Shard, Verdict};
 
 const KIB: usize = 1 << 10;
@@ -160,45 +160,20 @@ fn ancestors_of_a_final_block_above_the_repair_depth_are_left_to_catch_up() {
 /// largest budget afterwards.
 fn complete_blocks(
     window: &mut PayloadWindow,
-    now: &mut Duration,
     payload_bytes: Option<usize>,
     delay: Duration,
 ) -> usize {
-    let get_budget = |window: &PayloadWindow, now| window.get_full_budget(now, 1 << 30).unwrap();
     for _ in 0..20 {
-        let payload_bytes = payload_bytes.unwrap_or(2 * get_budget(window, *now));
-        window.record_block(
-            View(1),
-            &build_sized_header(payload_bytes),
-            *now,
-            Duration::ZERO,
-        );
-        window.record_completion(*now + delay, View(1));
-        *now += Duration::from_secs(2);
+        let payload_bytes = payload_bytes.unwrap_or(window.window_bytes());
+        window.record_block(View(1), payload_bytes, Duration::ZERO);
+        window.record_completion(delay, View(1), Duration::ZERO);
     }
-    get_budget(window, *now)
-}
-
-fn build_window(parameters: Parameters) -> PayloadWindow {
-    PayloadWindow::new(
-        TestNetwork::new(&TestConfig {
-            parameters,
-            ..TestConfig::default()
-        })
-        .validators(),
-    )
-}
-
-fn build_sized_header(payload_bytes: usize) -> Header {
-    Header {
-        payload_size: payload_bytes as u32,
-        ..Header::default()
-    }
+    window.get_full_budget(1 << 30).unwrap()
 }
 
 #[test]
 fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_slow() {
-    let (mut window, mut now) = (build_window(Parameters::default()), Duration::ZERO);
+    let mut window = PayloadWindow::new(&build_validators(4));
     for (payload_bytes, delay_ms, expected_kib) in [
         (Some(KIB), 10, 256),
         (None, 300, 256),
@@ -206,7 +181,7 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_s
         (Some(KIB), 100, 4096),
         (None, 600, 256),
     ] {
-        let budget = complete_blocks(&mut window, &mut now, payload_bytes, delay_ms * MILLISECOND);
+        let budget = complete_blocks(&mut window, payload_bytes, delay_ms * MILLISECOND);
         assert_eq!(
             budget,
             expected_kib * KIB,
@@ -216,72 +191,49 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_s
 }
 
 #[test]
-fn leader_fills_one_window_and_voter_admits_half_as_much_again() {
-    let mut window = build_window(Parameters::default());
-    for view in 0..=4 {
-        assert_eq!(
-            window.get_full_budget(Duration::ZERO, 0),
-            (view < 2).then_some(256 * KIB)
-        );
-        assert_eq!(window.admits_payload(256 * KIB), view < 3);
-        assert!(window.admits_payload(window.get_min_budget()));
-        window.record_block(
-            View(view),
-            &build_sized_header(256 * KIB),
-            Duration::ZERO,
-            Duration::ZERO,
-        );
+fn window_grows_by_the_spare_delay_beyond_the_round_trip() {
+    for (delay_ms, round_trip_ms, expected_kib) in [
+        (200, 0, 768),
+        (200, 100, 1024),
+        (200, 180, 2048),
+        (200, 250, 2048),
+        (300, 300, 512),
+    ] {
+        let mut window = PayloadWindow::new(&build_validators(4));
+        window.record_block(View(1), 512 * KIB, Duration::ZERO);
+        window.record_completion(delay_ms * MILLISECOND, View(1), round_trip_ms * MILLISECOND);
+        assert_eq!(window.window_bytes().div_ceil(KIB), expected_kib);
     }
-    assert_eq!(window.get_min_budget(), 32 * KIB);
+}
+
+#[test]
+fn leader_fills_one_window_and_voter_admits_half_as_much_again() {
+    let mut window = PayloadWindow::new(&build_validators(4));
+    for view in 0..=4 {
+        assert_eq!(window.get_full_budget(0), (view < 2).then_some(256 * KIB));
+        assert_eq!(window.admits_payload(256 * KIB), view < 3);
+        assert!(window.admits_payload(32 * KIB));
+        window.record_block(View(view), 256 * KIB, Duration::ZERO);
+    }
 }
 
 #[test]
 fn voter_limits_the_sustained_payload_rate() {
-    let parameters = Parameters {
-        max_payload_bytes_per_s: 1_000_000,
-        max_block_bytes: 500_000,
-        ..Parameters::default()
+    let mut config = TestConfig::default();
+    config.parameters.max_payload_bytes_per_s = 1_000_000;
+    config.parameters.max_block_bytes = 500_000;
+    let mut rate_cap = RateCap::new(TestNetwork::new(&config).validators());
+    assert_eq!(rate_cap.get_min_budget(), 32 * KIB);
+    let header = Header {
+        payload_size: 500_000,
+        ..Header::default()
     };
-    let mut window = build_window(parameters);
-    let header = build_sized_header(500_000);
-    for view in 0..200 {
-        window.record_block(
-            View(view),
-            &header,
-            window.get_vote_time(&header),
-            Duration::ZERO,
-        );
+    for _ in 0..200 {
+        rate_cap.record_block(&header, rate_cap.get_vote_time(&header));
     }
     // 100 MB, less a burst of one interval, one block and T.
     assert_eq!(
-        window.get_vote_time(&header),
+        rate_cap.get_vote_time(&header),
         (100_000 - 400 - 500 - 600) * MILLISECOND
     );
-}
-
-#[test]
-fn late_voters_under_heavy_load_limit_the_payload_to_a_third_of_the_capacity() {
-    // With 13 validators, f is 4. The third case has a light load while the votes are late.
-    for (first_bytes, late_count, expected) in [
-        (500_000, 2, false),
-        (500_000, 3, true),
-        (200_000, 12, false),
-    ] {
-        let mut window = PayloadWindow::new(&crate::testing::build_validators(13));
-        let mut now = Duration::ZERO;
-        for view in 1..=40 {
-            now += 100 * MILLISECOND;
-            let header = build_sized_header(if view <= 10 { first_bytes } else { 500_000 });
-            window.record_block(View(view), &header, now, Duration::ZERO);
-            if view == 10 {
-                (0..late_count)
-                    .for_each(|peer| window.record_peer_vote(now, ValidatorIndex(peer), View(1)));
-            }
-        }
-        assert_eq!(
-            window.get_refill_time(now).is_some(),
-            expected,
-            "late_count {late_count}"
-        );
-    }
 }

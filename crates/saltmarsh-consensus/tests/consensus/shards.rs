@@ -165,8 +165,10 @@ fn expected_sizes_cover_honest_votes_and_responses_closely() {
             Body::Vote(fixture.build_vote_with_shard(peer, &block)),
             Body::Vote(fixture.build_vote(peer, block.get_finalize_vote())),
         ];
+        // The second shard is for a next block of twice the size.
+        let shard = block.dispersal.get_shard(peer).unwrap();
         assert_size(
-            fixture.consensus.get_expected_vote_bytes(&block.header),
+            fixture.consensus.get_expected_vote_bytes(&block.header) - shard.to_bytes().len(),
             votes,
             status,
         );

@@ -179,15 +179,21 @@ impl Lane {
     }
 
     /// Lets the lane read `byte_count` more bytes of `peer`, which the owner expects or has found useful.
-    /// Except on the sync lane, the grant expires after 0.5 to 1 s.
+    /// Except on the sync lane, the grant expires after 0.5 to 1 s. On the batch lane, each 512 bytes also
+    /// permit one message beyond `message_rate`.
     pub fn grant_bytes(&mut self, peer: PeerId, byte_count: usize) {
         self.refresh_key_statuses();
         self.read_budget.grant_bytes(peer, byte_count);
         let now = Instant::now();
-        if let Some(connection) = self.connections.get_mut(&peer)
-            // A peer that uses up every grant at once keeps its small buffer.
-            && (!std::mem::take(&mut connection.is_throttled)
-                || self.read_budget.get_debt_bytes(peer, now) < byte_count)
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
+        if self.kind == LaneKind::Batch {
+            connection.grant_messages(byte_count, now);
+        }
+        // A peer that uses up every grant at once keeps its small buffer.
+        if !std::mem::take(&mut connection.is_throttled)
+            || self.read_budget.get_debt_bytes(peer, now) < byte_count
         {
             connection
                 .receive_buffer

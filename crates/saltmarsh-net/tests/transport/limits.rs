@@ -97,6 +97,24 @@ fn rate_limits_stop_reading_from_one_peer_without_disconnecting_it() {
 }
 
 #[test]
+fn granted_batches_earn_messages_beyond_the_rate() {
+    const MESSAGE_COUNT: usize = 300;
+    const MESSAGE_BYTES: usize = 700;
+    let mut network = Network::new(2)
+        .configure(|config| config.batch.message_rate = RateLimit::new(1, 100))
+        .start_mesh();
+    for index in 0..MESSAGE_COUNT {
+        network
+            .get_lane(1, BATCH)
+            .send(PeerId(0), &[0; MESSAGE_BYTES]);
+        network.wait_until(|network| network.get_messages(0, BATCH, 1).len() > index);
+        network
+            .get_lane(0, BATCH)
+            .grant_bytes(PeerId(1), MESSAGE_BYTES);
+    }
+}
+
+#[test]
 fn throttled_messages_are_delivered_later() {
     let limit = RateLimit {
         per_second: 2_000_000,
