@@ -118,7 +118,8 @@ mod tests {
                 core_count,
                 memory_bytes: memory_gib << 30,
             };
-            let parameters = Parameters::default().apply_profile(profile);
+            let parameters = Parameters::default()
+                .apply_profile(profile, saltmarsh_types::ProtocolVersion::LATEST);
             let limits =
                 ApiConfig::default().derive_limits(machine, &parameters, participant_count);
             let actual = [
