@@ -205,11 +205,15 @@ impl LedgerReader {
         let verified = self
             .verify_batches(std::slice::from_ref(batch), now_ms)
             .remove(0)?;
+        self.check_suspension(batch).map(|()| verified)
+    }
+
+    pub(crate) fn check_suspension(&self, batch: &Batch) -> Result<(), BatchError> {
         let signer = batch.key().participant;
         if self.0.load().state.registry.is_suspended(signer) {
             return Err(BatchError::ParticipantSuspended(signer));
         }
-        Ok(verified)
+        Ok(())
     }
 
     /// Like [`Self::verify_batch`] for a peer's `batches`, with batched signature verification. It

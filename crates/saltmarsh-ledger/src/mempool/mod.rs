@@ -156,6 +156,9 @@ impl Mempool {
                 let verified = results
                     .next()
                     .expect("each unverified batch has a result")?;
+                if source == Source::Client {
+                    self.reader.check_suspension(verified.batch())?;
+                }
                 pool.insert_batch(verified, source, now_ms)
                     .map_err(|cause| self.build_refusal(cause))
             }),
