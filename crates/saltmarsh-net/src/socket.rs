@@ -14,7 +14,7 @@ use crate::{TransportConfig, TransportError};
 
 pub(crate) use platform::{
     count_unacknowledged_bytes, count_unread_bytes, get_congestion_window, get_minimum_round_trip,
-    set_lane_options, set_retransmission_limits,
+    get_smoothed_round_trip, set_lane_options, set_retransmission_limits,
 };
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -188,7 +188,8 @@ mod platform {
     const TCP_RTO_MIN_US: c_int = 45;
     const MIN_RETRANSMISSION_MARGIN_US: c_int = 50_000;
     const MAX_RETRANSMISSION_INTERVAL_MS: c_int = 1000;
-    /// Indexes of `tcpi_snd_cwnd` and `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
+    /// Indexes of `tcpi_rtt`, `tcpi_snd_cwnd` and `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
+    const SMOOTHED_RTT_WORD_INDEX: usize = 17;
     const CONGESTION_WINDOW_WORD_INDEX: usize = 20;
     const MIN_RTT_WORD_INDEX: usize = 37;
 
@@ -277,6 +278,11 @@ mod platform {
         Some(Duration::from_micros(microseconds.into()))
     }
 
+    pub fn get_smoothed_round_trip(stream: &TcpStream) -> Option<Duration> {
+        let microseconds = read_tcp_info(stream, SMOOTHED_RTT_WORD_INDEX)?;
+        Some(Duration::from_micros(microseconds.into()))
+    }
+
     /// Returns the window in packets.
     pub fn get_congestion_window(stream: &TcpStream) -> Option<u32> {
         read_tcp_info(stream, CONGESTION_WINDOW_WORD_INDEX)
@@ -340,6 +346,10 @@ mod platform {
     }
 
     pub fn get_congestion_window(_: &TcpStream) -> Option<u32> {
+        None
+    }
+
+    pub fn get_smoothed_round_trip(_: &TcpStream) -> Option<Duration> {
         None
     }
 

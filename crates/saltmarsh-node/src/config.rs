@@ -168,35 +168,56 @@ impl StorageConfig {
     }
 }
 
-/// Rate limits of catch-up. `docs/catch-up.md` describes them.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// Fixed rates of catch-up. Without them, it uses the links' spare capacity (`docs/catch-up.md`).
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CatchUpConfig {
     /// Download of blocks while this validator is behind.
-    pub download_bytes_per_s: u64,
+    pub download_bytes_per_s: Option<u64>,
     /// Download of older history while it votes.
-    pub backfill_bytes_per_s: u64,
+    pub backfill_bytes_per_s: Option<u64>,
     /// Everything that this validator sends to peers that catch up or backfill.
-    pub upload_bytes_per_s: u64,
+    pub upload_bytes_per_s: Option<u64>,
     /// What the whole network guarantees to one peer. This validator serves 1 / (n - 1) of it.
-    pub serve_peer_bytes_per_s: u64,
+    pub serve_peer_bytes_per_s: Option<u64>,
     /// The same for all peers that exceed their guaranteed rate.
-    pub serve_shared_bytes_per_s: u64,
+    pub serve_shared_bytes_per_s: Option<u64>,
     /// The same for all peers together. It can only lower `upload_bytes_per_s`.
-    pub serve_total_bytes_per_s: u64,
+    pub serve_total_bytes_per_s: Option<u64>,
 }
 
-impl Default for CatchUpConfig {
-    fn default() -> Self {
-        let defaults = SyncConfig::default();
-        Self {
-            download_bytes_per_s: defaults.download_bytes_per_second,
-            backfill_bytes_per_s: defaults.backfill_bytes_per_second,
-            upload_bytes_per_s: defaults.server.upload_bytes_per_second,
-            serve_peer_bytes_per_s: defaults.server.peer_bytes_per_second,
-            serve_shared_bytes_per_s: defaults.server.shared_bytes_per_second,
-            serve_total_bytes_per_s: 768 << 20,
+impl CatchUpConfig {
+    /// Returns the synchronizer's settings in a network of `validator_count` validators.
+    pub(crate) fn to_sync_config(&self, validator_count: usize) -> SyncConfig {
+        let mut config = SyncConfig::default();
+        if let Some(rate) = self.download_bytes_per_s {
+            config.download_bytes_per_second = rate;
         }
+        if let Some(rate) = self.backfill_bytes_per_s {
+            config.min_backfill_bytes_per_second = rate;
+            config.backfill_bytes_per_second = rate;
+        }
+        let server = &mut config.server;
+        if let Some(rate) = self.serve_peer_bytes_per_s {
+            server.peer_bytes_per_second = rate;
+        }
+        if let Some(rate) = self.serve_shared_bytes_per_s {
+            (server.shared_bytes_per_second, server.shared_spare_percent) = (rate, 0);
+        }
+        if let Some(rate) = self.upload_bytes_per_s {
+            (
+                server.upload_bytes_per_second,
+                server.max_spare_bytes_per_second,
+            ) = (rate, 0);
+        }
+        if let Some(network_rate) = self.serve_total_bytes_per_s {
+            let rate = network_rate / (validator_count as u64 - 1).max(1);
+            server.upload_bytes_per_second = server.upload_bytes_per_second.min(rate);
+            let remaining_rate = rate - server.upload_bytes_per_second;
+            server.max_spare_bytes_per_second =
+                server.max_spare_bytes_per_second.min(remaining_rate);
+        }
+        config
     }
 }
 
@@ -362,7 +383,9 @@ impl NodeConfig {
                 self.catch_up.serve_total_bytes_per_s,
             ),
         ];
-        let rates = rates.map(|(key, value)| (key, value, RATE_RANGE_BYTES_PER_S));
+        let rates = rates
+            .into_iter()
+            .filter_map(|(key, value)| Some((key, value?, RATE_RANGE_BYTES_PER_S)));
         let bounded_values = bounded_values.map(|(key, value, maximum)| (key, value, 1..=maximum));
         let memory = api
             .max_memory_bytes

@@ -1,9 +1,10 @@
-//! Fills the gaps below the tip that a snapshot or damage left, oldest first and at a low rate.
+//! Fills the gaps below the tip that a snapshot or damage left, oldest first.
 //!
 //! Payloads are recorded as pruned only below the oldest local snapshot, so a restart never needs
 //! them.
 
 mod pruned;
+mod window;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -12,9 +13,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_storage::{BlockStore, Lookup, Result};
-use saltmarsh_types::{Decode, Header, Height, RateLimit, TokenBucket};
+use saltmarsh_types::{Decode, Header, Height, TokenBucket};
 
 use self::pruned::PrunedRetry;
+use self::window::GapWindow;
 use super::block_window::build_range_task;
 use super::message::Request;
 use super::requester::{PeerRecord, Purpose, Requester, Task};
@@ -49,7 +51,9 @@ pub(super) struct Backfill {
     interval_end: u64,
     checkpoint_request_count: usize,
     checkpoint_check_at: Duration,
-    pub received_bytes: TokenBucket,
+    window: Option<GapWindow>,
+    /// The window's ranges are charged when they are requested, and other responses on arrival.
+    received_bytes: TokenBucket,
 }
 
 impl Backfill {
@@ -66,6 +70,7 @@ impl Backfill {
             interval_end: 0,
             checkpoint_request_count: 0,
             checkpoint_check_at: Duration::ZERO,
+            window: None,
             received_bytes: TokenBucket::default(),
         }
     }
@@ -82,8 +87,18 @@ impl Backfill {
         services: &Services,
         purpose: Purpose,
         verified: Verified,
+        size_bytes: usize,
     ) -> Result<()> {
         let block_store = &services.block_store;
+        let verified = match verified {
+            Verified::Blocks(blocks) => match self.store_window_blocks(block_store, blocks)? {
+                Some(blocks) => Verified::Blocks(blocks),
+                None => return Ok(()),
+            },
+            verified => verified,
+        };
+        self.received_bytes
+            .consume_tokens(size_bytes, now.monotonic);
         match verified {
             Verified::Finalization(finalization, next_validators) => {
                 store_finalization(services, finalization, next_validators)
@@ -93,6 +108,9 @@ impl Backfill {
                     self.record_regained_blocks(now.monotonic, &blocks);
                 }
                 block_store.backfill_blocks(&blocks)?;
+                if purpose == Purpose::BackfillBlocks {
+                    self.open_window(&blocks);
+                }
                 probe_following_blocks(block_store, blocks[blocks.len() - 1].header.height)
             }
             Verified::Headers(headers) => {
@@ -161,16 +179,17 @@ impl Backfill {
     ) -> Result<()> {
         // The validator cannot vote without these blocks, so no rate limit applies.
         if let Some(heights) = step.find_replay_gap() {
-            self.received_bytes = TokenBucket::default();
+            (self.received_bytes, self.window) = (TokenBucket::default(), None);
             return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
         }
-        let limit = RateLimit::new(self.config.backfill_bytes_per_second, 1);
-        self.received_bytes.set_limit(limit, step.now);
-        let delay = self.received_bytes.get_refill_time(1, step.now);
+        self.update_rate(step.now, requester);
+        if is_catching_up || self.is_disk_space_low || step.missing.heights.is_empty() {
+            self.window = None;
+        }
         if is_catching_up {
             return Ok(());
         }
-        if let Some(resume_at) = delay {
+        if let Some(resume_at) = self.received_bytes.get_refill_time(1, step.now) {
             step.schedule_step(resume_at);
             return Ok(());
         }
@@ -192,7 +211,12 @@ impl Backfill {
         }
         if let Some(heights) = step.missing.heights.first().cloned() {
             let purpose = self.select_purpose(step, requester, &heights)?;
-            self.request_range(step, requester, purpose, heights.clone())?;
+            if purpose != Purpose::BackfillBlocks || self.refused_height.is_some() {
+                self.window = None;
+            }
+            if !self.request_window(step, requester, &heights)? {
+                self.request_range(step, requester, purpose, heights.clone())?;
+            }
             self.update_refused_height(step, requester, purpose, &heights);
             let Some(refused_height) = self.refused_height else {
                 return Ok(());

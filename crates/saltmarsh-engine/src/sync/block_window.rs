@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use saltmarsh_types::{ExecutedBlock, HEADER_BYTES, Header, Height};
 
+use super::download_rate::DownloadRate;
 use super::message::{RangeRequest, Request};
 use super::requester::{Purpose, Task};
 use super::verify::Anchor;
@@ -50,6 +52,7 @@ pub(super) fn build_range_task(
                 Purpose::BackfillHeaders
                     | Purpose::BackfillLaterHeaders
                     | Purpose::Ancestor
+                    | Purpose::CheckpointHeader
                     | Purpose::ForkProbe
                     | Purpose::ForkProof
             ),
@@ -60,14 +63,30 @@ pub(super) fn build_range_task(
 }
 
 impl BlockWindow {
-    pub fn insert_blocks(&mut self, blocks: Vec<Arc<ExecutedBlock>>) {
+    /// Returns `blocks` if the window has requested none of them.
+    pub fn insert_blocks(
+        &mut self,
+        blocks: Vec<Arc<ExecutedBlock>>,
+    ) -> Option<Vec<Arc<ExecutedBlock>>> {
         let first_height = blocks[0].header.height;
         // The window may have moved into the range since it was requested.
         let heights = first_height..Height(first_height.0 + blocks.len() as u64);
-        if self.requested.extract_if(heights, |_, _| true).count() > 0 {
-            self.block_size_bytes = Some((get_size_bytes(&blocks) / blocks.len()) as u64);
-            self.downloaded.insert(first_height, blocks);
+        if self.requested.extract_if(heights, |_, _| true).count() == 0 {
+            return Some(blocks);
         }
+        self.measure_blocks(&blocks);
+        self.downloaded.insert(first_height, blocks);
+        None
+    }
+
+    /// Plans further ranges for the mean size of the nonempty list `blocks`.
+    pub fn measure_blocks(&mut self, blocks: &[Arc<ExecutedBlock>]) {
+        self.block_size_bytes = Some((get_size_bytes(blocks) / blocks.len()) as u64);
+    }
+
+    /// Returns the expected size of the blocks at `heights`, or 0 before the first response.
+    pub fn estimate_bytes(&self, heights: RangeInclusive<Height>) -> u64 {
+        self.block_size_bytes.unwrap_or(0) * (heights.end().next().0 - heights.start().0)
     }
 
     /// Removes the blocks of one import, which start at `first_height`.
@@ -98,31 +117,41 @@ impl BlockWindow {
         blocks
     }
 
-    /// Moves the window to the `window_size` ranges from `next_height` towards `anchor`, and returns a
-    /// task for each of them that is not downloaded.
+    /// Moves the window to the first `window_size` ranges of `heights`, and returns a task for each
+    /// of them that is not downloaded. `tip` and `anchor` give the first estimate of a block's size.
     pub fn plan_tasks(
         &mut self,
         config: &SyncConfig,
+        rate: &DownloadRate,
         window_size: usize,
-        mut next_height: Height,
+        heights: RangeInclusive<Height>,
         tip: &Header,
         anchor: &Header,
     ) -> Vec<Task> {
+        let (mut next_height, max_height) = heights.into_inner();
         let block_size_bytes = self.block_size_bytes.unwrap_or_else(|| {
             let block_count = anchor.height.0.saturating_sub(tip.height.0).max(1);
             HEADER_BYTES as u64 + estimate_payload_bytes(tip, anchor) / block_count
         });
-        let block_count = u64::from(config.max_range_bytes)
+        let block_count = u64::from(rate.range_bytes())
             .div_ceil(block_size_bytes)
             .clamp(1, config.max_range_blocks.into());
+        let max_window_size = rate
+            .get_max_window_size(block_count * block_size_bytes)
+            .min(config.max_window_size);
+        // With a margin, blocks that are larger than expected do not split a range.
+        let task_config = SyncConfig {
+            max_range_bytes: 2 * rate.range_bytes() - config.max_range_bytes,
+            ..*config
+        };
         let anchor = Arc::new(anchor.clone());
         let (requested, mut downloaded) = (
             mem::take(&mut self.requested),
             mem::take(&mut self.downloaded),
         );
         let mut tasks = Vec::new();
-        for _ in 0..window_size {
-            if next_height > anchor.height {
+        for _ in 0..window_size.min(max_window_size) {
+            if next_height > max_height {
                 break;
             }
             if let Some((&first_height, blocks)) = downloaded.range_mut(..=next_height).next_back()
@@ -152,10 +181,10 @@ impl BlockWindow {
                     end_height.previous()
                 }
             };
-            let last_height = last_height.min(anchor.height);
+            let last_height = last_height.min(max_height);
             self.requested.insert(next_height, last_height);
             tasks.push(build_range_task(
-                config,
+                &task_config,
                 Purpose::Blocks,
                 next_height,
                 last_height,
@@ -166,9 +195,8 @@ impl BlockWindow {
         // The window shrinks on a slow link, and a partial response splits its range. Neither must
         // discard what that link has already carried.
         let later_ranges = downloaded.split_off(&next_height).into_iter();
-        self.downloaded.extend(
-            later_ranges.take(config.max_window_size.saturating_sub(self.downloaded.len())),
-        );
+        self.downloaded
+            .extend(later_ranges.take(max_window_size.saturating_sub(self.downloaded.len())));
         self.requested
             .extend(requested.range(next_height..).take(config.max_window_size));
         tasks

@@ -5,7 +5,8 @@
 //! - a rate that all requesters share;
 //! - the requester's guaranteed rate, which the others cannot exhaust.
 //!
-//! Their sizes depend on the local chain alone, so neither a peer's claim nor a stall raises them.
+//! Their sizes depend on the local chain and link alone, so neither a peer's claim nor a stall
+//! raises them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use saltmarsh_storage::Result;
 use saltmarsh_types::{HEADER_BYTES, Height, RateLimit, TokenBucket, ValidatorId};
 
+use super::config::{MAX_RANGE_FACTOR, TARGET_RESPONSE_TIME};
 use super::message::{RangeRequest, Request, Response};
 use super::{Step, SyncConfig};
 
@@ -65,6 +67,8 @@ struct PeerBudget {
 pub(super) struct Budget {
     config: SyncConfig,
     peers: BTreeMap<ValidatorId, PeerBudget>,
+    /// The link's measured capacity beyond `upload_bytes_per_second`.
+    pub spare_bytes_per_second: u64,
     uploaded_bytes: TokenBucket,
     shared_bytes: TokenBucket,
     /// The number of validators between which the network's limits are divided.
@@ -83,6 +87,7 @@ impl Budget {
         Self {
             config,
             peers: BTreeMap::new(),
+            spare_bytes_per_second: 0,
             uploaded_bytes: TokenBucket::default(),
             shared_bytes: TokenBucket::default(),
             server_count: 1,
@@ -121,9 +126,17 @@ impl Budget {
         Ok(())
     }
 
+    /// Returns the size at which a range response ends. It occupies the link for a fraction of
+    /// [`TARGET_RESPONSE_TIME`], so that other requesters are answered within that time too.
+    pub fn get_max_range_bytes(&self) -> u32 {
+        let min_bytes = self.config.max_range_bytes;
+        let spare_bytes = self.spare_bytes_per_second as f64 * TARGET_RESPONSE_TIME.as_secs_f64();
+        ((spare_bytes / 2.0) as u32).clamp(min_bytes, min_bytes * MAX_RANGE_FACTOR)
+    }
+
     /// Returns the time from which the upload rate allows another response, if that is after `now`.
     pub fn poll_upload_delay(&mut self, now: Duration) -> Option<Duration> {
-        let rate = self.config.server.upload_bytes_per_second;
+        let rate = self.config.server.upload_bytes_per_second + self.spare_bytes_per_second;
         self.uploaded_bytes
             .set_limit(RateLimit::new(rate, UPLOAD_BURST_BYTES), now)
             .get_refill_time(1, now)
@@ -175,7 +188,9 @@ impl Budget {
         else {
             return Ok(Account::Guaranteed);
         };
-        match get_refill_time(&mut self.shared_bytes, limits.shared_bytes_per_second) {
+        let shared_rate = limits.shared_bytes_per_second
+            + self.spare_bytes_per_second * limits.shared_spare_percent / 100;
+        match get_refill_time(&mut self.shared_bytes, shared_rate) {
             Some(shared_at) => Err(shared_at.min(guaranteed_at)),
             None => Ok(Account::Shared),
         }
@@ -230,7 +245,7 @@ impl Budget {
 
 /// Whether `peer` requests history that it does not say it lacks. Such a request is not charged to
 /// the credit, which therefore remains for the next time that `peer` falls behind.
-pub(super) fn is_backfill_request(step: &Step, peer: ValidatorId, request: Request) -> bool {
+fn is_backfill_request(step: &Step, peer: ValidatorId, request: Request) -> bool {
     match request {
         Request::Range(range) => step
             .claims

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_storage::Result;
-use saltmarsh_types::{Finalization, Height, RateLimit, TokenBucket, ValidatorSet};
+use saltmarsh_types::{
+    Finalization, HEADER_BYTES, Header, Height, RateLimit, TokenBucket, ValidatorSet,
+};
 
 use super::block_window::{BlockWindow, build_range_task};
 use super::import::{ImportContent, ImportPermits, MAX_PENDING_IMPORTS};
@@ -14,7 +16,9 @@ use super::message::Request;
 use super::requester::{PeerRecord, Purpose, Requester, Task};
 use super::snapshot_download::SnapshotDownload;
 use super::verify::{Anchor, Verified};
-use super::{Step, SyncConfig, SyncPhase, SyncProgress, store_finalization};
+use super::{
+    Step, SyncConfig, SyncPhase, SyncProgress, estimate_payload_bytes, store_finalization,
+};
 use crate::Services;
 
 /// Time between steps while the consensus thread has an import.
@@ -29,6 +33,8 @@ const MIN_FULL_BLOCK_INTERVAL_MS: u64 = 200;
 struct Download {
     window: BlockWindow,
     snapshot: Option<SnapshotDownload>,
+    /// Whether `snapshot` precedes the latest checkpoint, whose snapshot the peers have refused.
+    is_snapshot_fallback: bool,
     abandoned_snapshot_count: u32,
     /// The last finalization of the tip's epoch, if the target is in a later one.
     epoch_end: Option<Arc<Finalization>>,
@@ -40,6 +46,16 @@ struct Download {
     needs_newer_target: bool,
     /// Whether the next verified finalization replaces the target even if it is lower.
     accepts_lower_target: bool,
+}
+
+/// Whether the blocks up to `anchor` are smaller than a snapshot of the local accounts.
+fn are_blocks_smaller(step: &Step, anchor: &Header) -> bool {
+    let block_count = anchor.height.0.saturating_sub(step.tip.height.0);
+    let payload_bytes = estimate_payload_bytes(&step.tip, anchor)
+        .max(block_count.saturating_mul(anchor.payload_size.into()));
+    let account_count = step.services.ledger.get_state().account_count();
+    payload_bytes.saturating_add(block_count * HEADER_BYTES as u64)
+        < u64::from(account_count) * size_of::<u64>() as u64
 }
 
 pub(super) struct CatchUp {
@@ -108,6 +124,7 @@ impl CatchUp {
         &mut self,
         now: Duration,
         services: &Services,
+        purpose: Purpose,
         verified: Verified,
     ) -> Result<()> {
         if let Verified::Finalization(finalization, next_validators) = verified {
@@ -116,9 +133,23 @@ impl CatchUp {
         let Some(download) = &mut self.download else {
             return Ok(());
         };
+        if purpose == Purpose::CheckpointHeader {
+            if let (Verified::Headers(headers), Some(snapshot)) = (verified, &mut download.snapshot)
+                && !snapshot.has_manifest()
+                && headers[0].height == snapshot.checkpoint_height()
+            {
+                download.is_snapshot_fallback = true;
+                if headers[0].checkpoint_height > services.ledger.get_finalized_height() {
+                    *snapshot = SnapshotDownload::new(now, &headers[0]);
+                } else {
+                    download.snapshot = None;
+                }
+            }
+            return Ok(());
+        }
         download.progressed_at = now;
         match (verified, &mut download.snapshot) {
-            (Verified::Blocks(blocks), _) => download.window.insert_blocks(blocks),
+            (Verified::Blocks(blocks), _) => drop(download.window.insert_blocks(blocks)),
             // The caller has compared the header with the stored one.
             (Verified::Headers(_), _) => download.is_tip_ancestor = true,
             (Verified::Manifest(manifest), Some(snapshot)) => {
@@ -375,6 +406,18 @@ impl CatchUp {
         let window_size = requester.window_size();
         let mut tasks = Vec::from_iter(ancestor_task);
         if let Some(snapshot) = &download.snapshot {
+            // Peers write a large snapshot after its root is final, and keep the previous one.
+            if !download.is_snapshot_fallback && snapshot.is_refused(step, requester) {
+                let (purpose, height) = (Purpose::CheckpointHeader, snapshot.checkpoint_height());
+                let anchor = snapshot.anchor().clone();
+                tasks.push(build_range_task(
+                    &self.config,
+                    purpose,
+                    height,
+                    height,
+                    anchor,
+                ));
+            }
             tasks.extend(snapshot.list_tasks(window_size));
         }
         if (download.snapshot.is_none() || download.has_stalled)
@@ -384,8 +427,9 @@ impl CatchUp {
             let next_height = self.queued_height.next();
             tasks.extend(download.window.plan_tasks(
                 &self.config,
+                &requester.download_rate,
                 window_size,
-                next_height,
+                next_height..=anchor.header.height,
                 &step.tip,
                 &anchor.header,
             ));
@@ -402,16 +446,9 @@ impl CatchUp {
         download: &Download,
     ) -> Option<Task> {
         let (anchor, height) = (&self.target.as_ref()?.header, step.tip.height);
-        let sources = step
-            .claims
-            .iter()
-            .filter(|claim| *claim.1 >= anchor.height.previous());
-        let failed_sources = sources.clone().filter(|(peer, _)| {
-            let record = requester.get_record(**peer, Purpose::Ancestor);
-            record.is_some_and(PeerRecord::has_refused)
-        });
+        let min_height = anchor.height.previous();
         let is_refused =
-            failed_sources.count() >= sources.count().clamp(1, step.validators.max_faulty() + 1);
+            requester.is_refused(step, Purpose::Ancestor, min_height, PeerRecord::has_refused);
         let is_needed = download.snapshot.is_some()
             && (Height(1)..anchor.height).contains(&height)
             && !download.is_tip_ancestor
@@ -459,7 +496,9 @@ impl CatchUp {
                 step.credible_height.0 >= next_root_height.max(anchor.height.next().0);
             if height < anchor.checkpoint_height
                 && !requester.expects_response(step, Request::Manifest(height))
+                && (!download.is_snapshot_fallback || snapshot.is_refused(step, requester))
             {
+                download.is_snapshot_fallback = false;
                 *snapshot = SnapshotDownload::new(step.now, anchor);
             }
         }
@@ -480,7 +519,10 @@ impl CatchUp {
                 } else {
                     skipped_count.min(spanned_ms / MIN_FULL_BLOCK_INTERVAL_MS)
                 };
-                weighted_count >= self.config.snapshot_threshold_blocks
+                let is_faster = weighted_count >= self.config.snapshot_threshold_blocks
+                    && !download.is_snapshot_fallback
+                    && (state_height < step.tip.height || !are_blocks_smaller(step, anchor));
+                is_faster
                     || download.has_stalled
                     || requester
                         .list_pruned_claims(Purpose::Blocks, state_height.next())
@@ -489,6 +531,7 @@ impl CatchUp {
             }
         };
         if should_start {
+            download.is_snapshot_fallback = false;
             let abandoned = download
                 .snapshot
                 .replace(SnapshotDownload::new(step.now, anchor));

@@ -10,6 +10,7 @@ mod budget;
 mod catch_up;
 mod config;
 mod conflicts;
+mod download_rate;
 mod fork_probe;
 mod import;
 mod message;
@@ -209,6 +210,11 @@ impl Synchronizer {
         self.restart_exchange.set_peers(peers);
     }
 
+    /// Reports the rate that the link has to spare beyond `upload_bytes_per_second`.
+    pub fn set_spare_upload_rate(&mut self, bytes_per_second: u64) {
+        self.server.budget.spare_bytes_per_second = bytes_per_second;
+    }
+
     /// While `is_low` holds, backfill downloads only the payloads that the ledger needs.
     pub fn set_low_disk_space(&mut self, is_low: bool) {
         if !mem::replace(&mut self.backfill.is_disk_space_low, is_low) && is_low {
@@ -226,6 +232,7 @@ impl Synchronizer {
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
         self.requester.expire_requests(&step);
+        (self.requester.download_rate).update_range_bytes(step.now, step.claims.len());
         self.requester.retransmit_requests(&mut step);
         self.restart_exchange.step(&mut step)?;
         self.conflicts

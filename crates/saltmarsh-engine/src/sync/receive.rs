@@ -115,16 +115,13 @@ impl Synchronizer {
             self.fork_probe.handle_verified(peer, verified);
         } else if purpose.is_backfill() {
             self.backfill
-                .received_bytes
-                .consume_tokens(size_bytes, now.monotonic);
-            self.backfill
-                .handle_verified(now, &self.services, purpose, verified)?;
+                .handle_verified(now, &self.services, purpose, verified, size_bytes)?;
         } else {
             self.catch_up
                 .received_bytes
                 .consume_tokens(size_bytes, now.monotonic);
             self.catch_up
-                .handle_verified(now.monotonic, &self.services, verified)?;
+                .handle_verified(now.monotonic, &self.services, purpose, verified)?;
         }
         Ok(Ok(()))
     }

@@ -13,6 +13,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use saltmarsh_storage::IndexWindow;
 use saltmarsh_types::{Height, ValidatorId};
 
+use super::download_rate::DownloadRate;
 use super::message::{
     MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
 };
@@ -36,6 +37,8 @@ const FINALIZATION_OVERHEAD_BYTES: usize = 1 << 10;
 pub(super) enum Purpose {
     Target,
     Snapshot,
+    /// The header of the latest checkpoint, which authenticates the snapshot before that one.
+    CheckpointHeader,
     Blocks,
     /// The header at the height of the tip, which shows that a snapshot continues the stored chain.
     Ancestor,
@@ -43,6 +46,8 @@ pub(super) enum Purpose {
     /// The header at the latest restart height, in a chain that contradicts the stored one.
     ForkProof,
     BackfillBlocks,
+    /// The further ranges of backfill's window. Their results say nothing about the oldest block.
+    BackfillNextBlocks,
     /// The blocks after one that peers have refused. Each peer is asked for those that it may have.
     BackfillLaterBlocks,
     BackfillLaterHeaders,
@@ -55,6 +60,14 @@ pub(super) enum Purpose {
 impl Purpose {
     pub fn is_backfill(self) -> bool {
         self >= Self::BackfillBlocks
+    }
+
+    /// Returns the purpose that a task takes on when it becomes the first one of its window.
+    fn to_leading_purpose(self) -> Self {
+        match self {
+            Self::BackfillNextBlocks => Self::BackfillBlocks,
+            purpose => purpose,
+        }
     }
 
     /// Whether each peer is asked from its own [`PeerRecord::resume_height`].
@@ -86,7 +99,7 @@ impl Task {
 
     /// Whether a response to `self` makes `other` unnecessary.
     fn is_equivalent(&self, other: &Self) -> bool {
-        self.purpose == other.purpose
+        self.purpose.to_leading_purpose() == other.purpose.to_leading_purpose()
             && match (self.request, other.request) {
                 _ if self.purpose.is_peer_specific() => true,
                 (Request::Range(left), Request::Range(right)) => {
@@ -133,6 +146,11 @@ pub(super) struct PeerRecord {
 }
 
 impl PeerRecord {
+    /// Whether a request has ended with a failure or with `Busy` since `time`.
+    pub fn has_failed_since(&self, time: Duration) -> bool {
+        self.failed_at > time
+    }
+
     /// Whether the latest request ended with a failure or with `Busy`.
     pub fn has_refused(&self) -> bool {
         self.failed_at > self.succeeded_at
@@ -148,6 +166,7 @@ pub(super) struct Requester {
     response_times: BTreeMap<ValidatorId, Duration>,
     recent_response_times: VecDeque<Duration>,
     window_size: usize,
+    pub download_rate: DownloadRate,
     /// The latest request time of an answered download, and the time of the latest answer.
     answered_download_times: (Duration, Duration),
     /// The peer that last answered a target request.
@@ -195,6 +214,7 @@ impl Requester {
             response_times: BTreeMap::new(),
             recent_response_times: VecDeque::new(),
             window_size: INITIAL_WINDOW_SIZE.min(config.max_window_size),
+            download_rate: DownloadRate::new(config),
             answered_download_times: Default::default(),
             target_source: None,
             read_grants: Vec::new(),
@@ -220,6 +240,21 @@ impl Requester {
 
     pub fn get_record(&self, peer: ValidatorId, purpose: Purpose) -> Option<&PeerRecord> {
         self.records.get(&(peer, purpose))
+    }
+
+    /// Whether `has_refused` holds for more than f of the peers that claim `min_height`, or for all.
+    pub fn is_refused(
+        &self,
+        step: &Step,
+        purpose: Purpose,
+        min_height: Height,
+        has_refused: impl Fn(&PeerRecord) -> bool,
+    ) -> bool {
+        let sources = step.claims.iter().filter(|claim| *claim.1 >= min_height);
+        let failed_sources = sources
+            .clone()
+            .filter(|(peer, _)| self.get_record(**peer, purpose).is_some_and(&has_refused));
+        failed_sources.count() >= sources.count().clamp(1, step.validators.max_faulty() + 1)
     }
 
     /// Returns the record of each peer that claims to have pruned `height`.
@@ -396,6 +431,7 @@ impl Requester {
         {
             (record.resume_height, record.answered_at) = (height, now);
         }
+        let size_bytes = response.get_content_bytes();
         let is_truncated = match (task.request, &response) {
             (_, Response::Busy) => {
                 let is_failure = task.purpose.is_backfill()
@@ -422,9 +458,10 @@ impl Requester {
                 self.record_failure(now, peer, task.purpose);
                 return Ok(None);
             }
+            // Only a peer with spare capacity sends more than `max_range_bytes`.
             (Request::Range(range), Response::Range { items, .. }) => {
                 items.len() as u64 <= range.last_height.0 - range.first_height.0
-                    && response.get_content_bytes() < range.max_bytes as usize
+                    && size_bytes < range.max_bytes.min(self.config.max_range_bytes) as usize
             }
             _ => false,
         };
@@ -449,6 +486,7 @@ impl Requester {
         let verified = result?;
         if task.is_download() && !is_truncated {
             self.answered_download_times = (self.answered_download_times.0.max(sent_at), now);
+            self.download_rate.record_response(now, size_bytes);
         }
         for request in self.outstanding.values_mut() {
             request.is_superseded |= task.is_equivalent(&request.task);

@@ -8,9 +8,10 @@ use saltmarsh_ledger::{Ledger, SnapshotManifest};
 use saltmarsh_storage::{Result, SnapshotStore, StorageError};
 use saltmarsh_types::{Encode, Header, Height};
 
+use super::Step;
 use super::import::ImportContent;
 use super::message::Request;
-use super::requester::{Purpose, Task};
+use super::requester::{Purpose, Requester, Task};
 use super::verify::Anchor;
 use crate::Services;
 
@@ -34,6 +35,21 @@ impl SnapshotDownload {
             missing_chunks: BTreeSet::new(),
             progressed_at: now,
         }
+    }
+
+    pub fn anchor(&self) -> &Arc<Header> {
+        &self.anchor
+    }
+
+    /// Whether more than f of the peers that can be asked, or all of them, have refused the manifest.
+    pub fn is_refused(&self, step: &Step, requester: &Requester) -> bool {
+        !self.has_manifest()
+            && requester.is_refused(
+                step,
+                Purpose::Snapshot,
+                self.checkpoint_height(),
+                |record| record.has_failed_since(self.progressed_at),
+            )
     }
 
     pub fn checkpoint_height(&self) -> Height {

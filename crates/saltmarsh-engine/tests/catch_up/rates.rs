@@ -75,9 +75,7 @@ fn requester_without_credit_gets_the_shared_rate() {
     }
 }
 
-/// Expected failure: backfill has one range in flight, and pauses for 2 s after `Busy`.
 #[test]
-#[should_panic(expected = "backfill is below three quarters of its rate limit")]
 fn backfill_reaches_its_rate_limit() {
     let mut cluster = build_cluster_without_credit(4, 2 * CHECKPOINT_INTERVAL_BLOCKS);
     cluster.stop_subject_for(150);
@@ -90,9 +88,7 @@ fn backfill_reaches_its_rate_limit() {
     );
 }
 
-/// Expected failure: catch-up requests only the snapshot of the latest checkpoint.
 #[test]
-#[should_panic(expected = "the download waited for the latest snapshot")]
 fn download_starts_while_the_peers_write_the_latest_snapshot() {
     let mut cluster = Cluster::new(4);
     cluster.stop_subject_for(4 * CHECKPOINT_INTERVAL_BLOCKS + 8);

@@ -7,6 +7,7 @@
 mod control;
 mod event_loop;
 mod pacer;
+mod send_rate;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -130,7 +131,7 @@ impl Lane {
             read_budget: ReadBudget::new(limits.byte_rate),
             grants_expired_at: now,
             throttled_until: now,
-            pacer: limits.send_bytes_per_second.map(Pacer::new),
+            pacer: Pacer::from_config(&limits),
             is_corked: false,
             key_list: Arc::default(),
             key_list_version: 0,
