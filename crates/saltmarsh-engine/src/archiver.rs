@@ -16,16 +16,20 @@ use crate::{Now, Services, get_retention_key};
 
 /// Validators that share a disk flush at this many different offsets within the interval.
 const FLUSH_PHASE_COUNT: u32 = 61;
+/// After a step that writes a snapshot chunk, the disk is idle for this multiple of its duration.
+/// A checkpoint therefore delays few WAL syncs, whatever the speed of the disk is.
+const CHUNK_IDLE_RATIO: u32 = 3;
+const MIN_CHUNK_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, Clone, Copy)]
 pub struct ArchiverConfig {
-    /// Time between steps. A step writes at most one snapshot chunk, so that a checkpoint does not
-    /// delay WAL syncs on the same disk.
+    /// Time between steps while no snapshot is being written.
     pub step_interval: Duration,
+    /// Time between the flushes that also prune and scrub.
     pub flush_interval: Duration,
     /// Unflushed bytes that cause a flush before `flush_interval` has passed.
     pub flush_threshold_bytes: usize,
-    /// Stored bytes whose checksums are verified after each flush; 0 disables scrubbing.
+    /// Stored bytes whose checksums are verified per `flush_interval`; 0 disables scrubbing.
     pub scrub_bytes_per_flush: u64,
     /// Payloads older than this are pruned.
     pub max_payload_age: Option<Duration>,
@@ -95,6 +99,8 @@ pub struct Archiver {
     /// Computed checkpoints without a snapshot, by height. The first one is being written if it is final.
     checkpoints: Vec<Checkpoint>,
     written_chunk_count: usize,
+    /// The start of the previous step, if that wrote a chunk of an incomplete snapshot.
+    chunk_started_at: Option<Duration>,
 }
 
 impl Archiver {
@@ -116,6 +122,7 @@ impl Archiver {
             next_flush_at: now.monotonic + phase,
             checkpoints: Vec::new(),
             written_chunk_count: 0,
+            chunk_started_at: None,
         }
     }
 
@@ -137,10 +144,14 @@ impl Archiver {
 
     /// Does the work that is due, and returns the monotonic time of the next step.
     pub fn step(&mut self, now: Now) -> Result<Duration, StorageError> {
+        if let Some(started_at) = self.chunk_started_at.take() {
+            let idle_duration = (now.monotonic - started_at) * CHUNK_IDLE_RATIO;
+            let max_duration = self.config.step_interval;
+            return Ok(now.monotonic + idle_duration.max(MIN_CHUNK_INTERVAL).min(max_duration));
+        }
         let block_store = &self.services.block_store;
-        if now.monotonic >= self.next_flush_at
-            || block_store.get_unflushed_bytes() >= self.config.flush_threshold_bytes
-        {
+        // The store measures delays in these steps, so their rate must not grow with the load.
+        if now.monotonic >= self.next_flush_at {
             self.next_flush_at = now.monotonic + self.config.flush_interval;
             self.services.snapshots.recheck_suspended_snapshots();
             block_store.recheck_unavailable_data()?;
@@ -150,12 +161,19 @@ impl Archiver {
             if self.config.scrub_bytes_per_flush > 0 {
                 block_store.scrub(self.config.scrub_bytes_per_flush)?;
             }
+        } else if block_store.get_unflushed_bytes() >= self.config.flush_threshold_bytes {
+            block_store.flush()?;
         }
         // Backfill also flushes the store, which keeps it below `flush_threshold_bytes`.
         self.release_wal_records();
         self.write_snapshots()?;
         self.services.evidence.flush()?;
         self.save_process_ids()?;
+        if self.written_chunk_count > 0 {
+            // An immediate step measures the duration of this one.
+            self.chunk_started_at = Some(now.monotonic);
+            return Ok(now.monotonic);
+        }
         Ok(now.monotonic + self.config.step_interval)
     }
 

@@ -39,6 +39,7 @@ pub struct Services {
     pub(crate) peer_process_ids: Mutex<ProcessIds>,
     pub(crate) is_incarnation_confirmed: AtomicBool,
     pub(crate) is_serving: AtomicBool,
+    pub(crate) may_regain_pruned_history: AtomicBool,
     pub(crate) has_connected_quorum: AtomicBool,
     pub(crate) peer_positions: Mutex<BTreeMap<ValidatorId, PeerPosition>>,
     /// The highest finalization that catch-up has verified, which consensus adopts (C11).
@@ -54,6 +55,12 @@ impl Services {
 
     pub(crate) fn set_serving(&self, is_serving: bool) {
         self.is_serving.store(is_serving, Ordering::Release);
+    }
+
+    /// Whether backfill may soon store blocks that are recorded as pruned, as after the restore of a
+    /// pruned backup. Clients must not be told that those are gone for good.
+    pub fn may_regain_pruned_history(&self) -> bool {
+        self.may_regain_pruned_history.load(Ordering::Acquire)
     }
 
     /// Whether this validator and the members connected to it form a quorum.

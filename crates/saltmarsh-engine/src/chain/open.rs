@@ -83,6 +83,7 @@ impl ChainStores {
             peer_process_ids: Default::default(),
             is_incarnation_confirmed: false.into(),
             is_serving: false.into(),
+            may_regain_pruned_history: own_id.is_some().into(),
             has_connected_quorum: Default::default(),
             peer_positions: Default::default(),
             highest_target: Default::default(),

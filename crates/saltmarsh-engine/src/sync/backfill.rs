@@ -177,6 +177,7 @@ impl Backfill {
         requester: &mut Requester,
         is_catching_up: bool,
     ) -> Result<()> {
+        self.publish_pruned_state(step, requester)?;
         // The validator cannot vote without these blocks, so no rate limit applies.
         if let Some(heights) = step.find_replay_gap() {
             (self.received_bytes, self.window) = (TokenBucket::default(), None);

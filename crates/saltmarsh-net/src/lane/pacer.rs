@@ -31,7 +31,7 @@ impl Pacer {
     pub fn from_config(config: &LaneConfig) -> Option<Self> {
         let (min_rate, now) = (config.send_bytes_per_second?, Instant::now());
         Some(Self {
-            bucket: TokenBucket::default(),
+            bucket: TokenBucket::new(RateLimit::default()),
             rate: SendRate::new(min_rate, config.max_spare_bytes_per_second, now),
             is_waiting: false,
             peers: Vec::new(),

@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltmarsh_storage::{Lookup, Result};
@@ -12,7 +13,7 @@ use saltmarsh_types::{ExecutedBlock, Height};
 
 use super::super::Step;
 use super::super::requester::{Purpose, Requester};
-use super::{Backfill, count_blocks};
+use super::{Backfill, MAX_PAYLOAD_FAILURES, count_blocks, find_gap_from};
 
 /// The default size of a segment, which one pruning by size can free.
 const MAX_SIZE_MARGIN_BYTES: u64 = 64 << 20;
@@ -23,6 +24,8 @@ pub(super) struct PrunedRetry {
     /// The size of the gaps, and the time until which they count as missing.
     block_count: u64,
     expected_until: Duration,
+    /// Whether every connected peer has answered for the gaps since the start, or there were none.
+    has_asked_all_peers: bool,
     previous_prune_height: Option<Height>,
     /// The height up to which this process has pruned under a size limit.
     min_height: Height,
@@ -45,6 +48,33 @@ impl Backfill {
         if blocks.iter().any(|block| !block.payload.is_empty()) {
             self.pruned_retry.expected_until = now + self.config.request_timeout;
         }
+    }
+
+    /// Updates [`Services::may_regain_pruned_history`](crate::Services::may_regain_pruned_history).
+    /// It holds from the start until the peers have refused the gaps, and while they supply some.
+    pub(super) fn publish_pruned_state(
+        &mut self,
+        step: &Step,
+        requester: &Requester,
+    ) -> Result<()> {
+        let mut may_regain = false;
+        if !self.pruned_retry.has_asked_all_peers || step.now < self.pruned_retry.expected_until {
+            let gaps = self.list_retained_gaps(step)?;
+            let has_answered = |&peer| {
+                let record = requester.get_record(peer, Purpose::BackfillPrunedBlocks);
+                record.is_some_and(|record| {
+                    find_gap_from(&gaps, record.resume_height).is_none()
+                        || record.failure_count >= MAX_PAYLOAD_FAILURES
+                })
+            };
+            let retry = &mut self.pruned_retry;
+            retry.has_asked_all_peers |= gaps.is_empty()
+                || (step.services.has_connected_quorum() && step.claims.keys().all(has_answered));
+            may_regain =
+                !gaps.is_empty() && (!retry.has_asked_all_peers || step.now < retry.expected_until);
+        }
+        (step.services.may_regain_pruned_history).store(may_regain, Ordering::Release);
+        Ok(())
     }
 
     pub(super) fn retry_pruned_payloads(

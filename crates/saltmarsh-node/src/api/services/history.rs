@@ -57,6 +57,9 @@ impl ChainReader {
     ) -> ApiResult<T> {
         let (code, reason) = match lookup.map_err(|error| self.handle_storage_error(error))? {
             Lookup::Available(value) => return Ok(value),
+            Lookup::Pruned if self.context.node().services.may_regain_pruned_history() => {
+                (ErrorCode::HistoryUnavailable, "is asking its peers for")
+            }
             Lookup::Pruned => (ErrorCode::HistoryPruned, "has pruned"),
             Lookup::Missing | Lookup::AboveTip => {
                 (ErrorCode::HistoryUnavailable, "has not yet backfilled")

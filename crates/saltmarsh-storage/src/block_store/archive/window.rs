@@ -7,13 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use saltmarsh_types::{
-    Decode, DecodeError, Digest, ExecutedBlock, Finalization, Header, Height, Reader,
-    RestartHistory, RestartRecord, Transition,
+    Decode, DecodeError, Digest, ExecutedBlock, Finalization, Header, Height, MAX_BLOCK_TRANSFERS,
+    Reader, RestartHistory, RestartRecord, Transition,
 };
 
 use super::ObjectStore;
 use super::incarnation::WindowObjects;
 use super::metadata::Metadata;
+use crate::envelope::CHECKSUM_BYTES;
 use crate::{IndexWindow, Lookup, Result, StorageError};
 
 pub(super) const BLOCKS_SUFFIX: &str = ".blocks";
@@ -22,8 +23,10 @@ pub(super) const FINALIZATION_SUFFIX: &str = ".finalization";
 pub(super) const TRANSITION_SUFFIX: &str = ".transition";
 /// Release 0.4.0 has replaced the certificates of reversed blocks with this text.
 const TOMBSTONE: &[u8] = b"SM3:REVERSED";
-/// Exceeds every valid object. A larger one is cut off, which makes it corrupt.
-pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
+/// Exceeds every valid object. A larger one is cut off, which makes it corrupt. The largest is the
+/// metadata of a window whose blocks are full of batches of one transfer.
+pub const MAX_OBJECT_BYTES: u64 =
+    (16 << 20) + IndexWindow::BLOCK_COUNT * (MAX_BLOCK_TRANSFERS * CHECKSUM_BYTES) as u64;
 
 pub(super) fn format_heights(heights: &Range<u64>) -> String {
     format!("{:012}-{:012}", heights.start, heights.end - 1)
