@@ -15,7 +15,7 @@ const MIN_PERIOD_BYTES: usize = 256 << 10;
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// The factors of one period: until the first congestion, after it, and during congestion.
 const INITIAL_GAIN: f64 = 1.5;
-const GAIN: f64 = 1.125;
+const GAIN: f64 = 1.0625;
 const BACKOFF: f64 = 0.75;
 
 /// One write of the pacer.
