@@ -96,6 +96,22 @@ pub struct FeedQuery {
     pub min_height: Option<Height>,
     /// Matches transfers with this reference. `participant` then defaults to that of the access token.
     pub reference: Option<Reference>,
+    /// Matches the returns of the payment with this reference. `participant` has the same default.
+    pub original_reference: Option<Reference>,
+}
+
+impl FeedQuery {
+    /// Returns a reference that every match has, as its own or as its original one.
+    pub fn get_indexed_reference(&self) -> Option<Reference> {
+        self.reference.or(self.original_reference)
+    }
+
+    /// Whether `transfer` matches `reference` and `original_reference`.
+    pub fn matches_references(&self, transfer: &Transfer) -> bool {
+        (self.reference.is_none() || self.reference == transfer.reference)
+            && (self.original_reference.is_none()
+                || self.original_reference == transfer.options.original_reference)
+    }
 }
 
 /// A finalized transfer.

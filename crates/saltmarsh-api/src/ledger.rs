@@ -1,7 +1,7 @@
 //! Ledger state. Each response describes the state after exactly block `finalized_height`.
 
 use saltmarsh_crypto::PublicKey;
-use saltmarsh_types::{AccountId, BatchId, Digest, Height, ParticipantId, json};
+use saltmarsh_types::{AccountId, AccountStatus, BatchId, Digest, Height, ParticipantId, json};
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "openapi")]
@@ -15,6 +15,12 @@ pub struct AccountResponse {
     pub owner: ParticipantId,
     #[serde(with = "json::amount")]
     pub balance: Amount,
+    /// Omitted while it is `open`.
+    #[serde(default, skip_serializing_if = "AccountStatus::is_open")]
+    pub status: AccountStatus,
+    /// Whether the authority has frozen the account. Omitted while it is false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_frozen: bool,
     pub finalized_height: Height,
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_types::{
-    AccountId, BatchId, Digest, Epoch, Height, NetworkId, Outcome, ParticipantId, VerifiedProof,
-    json,
+    AccountId, AccountRestrictions, BatchId, Digest, Epoch, Height, NetworkId, Outcome,
+    ParticipantId, VerifiedProof, json,
 };
 use serde::Serialize;
 
@@ -55,6 +55,9 @@ pub struct BalanceReport {
     pub owner: ParticipantId,
     #[serde(with = "json::amount")]
     pub balance: u64,
+    /// Absent for a checkpoint before protocol version 5.
+    #[serde(flatten)]
+    pub restrictions: Option<AccountRestrictions>,
 }
 
 impl ProofReport {
@@ -76,6 +79,7 @@ impl ProofReport {
                 account: record.account,
                 owner: record.owner,
                 balance: record.balance,
+                restrictions: record.extension.map(|extension| extension.restrictions),
             }
         });
         let finalization = proof.finalization();

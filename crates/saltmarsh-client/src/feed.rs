@@ -35,6 +35,8 @@ pub struct FeedOptions {
     /// Matches transfers with this payer or payee.
     pub account: Option<AccountId>,
     pub reference: Option<Reference>,
+    /// Matches the returns of the payment with this reference.
+    pub original_reference: Option<Reference>,
     /// Only its signer and operators get a rejected transfer.
     pub include_rejected: bool,
     /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
@@ -169,6 +171,7 @@ impl Feed {
             include_rejected: options.include_rejected.then_some(true),
             limit: Some(MAX_PAGE_ENTRIES),
             reference: options.reference,
+            original_reference: options.original_reference,
             wait_ms: should_wait.then_some(LONG_POLL_TIME.as_millis() as u64),
             min_height: client.get_read_height(),
         };
@@ -303,6 +306,9 @@ fn check_page(
             || options
                 .reference
                 .is_some_and(|reference| entry.reference != Some(reference))
+            || options
+                .original_reference
+                .is_some_and(|original| entry.original_reference != Some(original))
             || !(options.include_rejected || entry.outcome.is_settled())
         {
             return Err(format!("entry {} does not match the filter", entry.cursor));

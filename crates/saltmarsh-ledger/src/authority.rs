@@ -21,9 +21,9 @@ const MIN_TRANSFER_RETENTION_MS: u64 = 3_600_000;
 /// Returns the key under which the record has `transfer` of the authority once it has settled, if it
 /// has a reference.
 fn compute_transfer_key(transfer: &Transfer) -> Option<Digest> {
+    transfer.reference?;
     // The record ignores the options, so a repetition with another deadline is still one.
-    let plain = Transfer::new(transfer.payer, transfer.payee, transfer.amount);
-    let content = BatchContent::Transfers(vec![plain.with_reference(transfer.reference?)]);
+    let content = BatchContent::Transfers(vec![transfer.without_options()]);
     Some(hash_parts(&[TRANSFER_TAG, &content.to_bytes()]))
 }
 

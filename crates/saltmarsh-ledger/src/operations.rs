@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::{
-    Authority, MAX_ACCOUNTS, MAX_PARTICIPANTS, Operation, Outcome, Participant, ParticipantId,
-    ValidatorSet,
+    AccountId, AccountRestrictions, Authority, MAX_ACCOUNTS, MAX_PARTICIPANTS, Operation, Outcome,
+    Participant, ParticipantId, ValidatorSet,
 };
 
 use crate::SuspensionState;
@@ -126,6 +126,16 @@ impl Registry {
                     }
                 });
             }
+            &Operation::SetAccountStatus { account, status } => {
+                let range = self.ownership.find_range(account);
+                if range.is_some_and(|range| range.owner != signer) {
+                    return Outcome::NotAuthorized;
+                }
+                return self.update_restrictions(account, |value| value.status = status);
+            }
+            &Operation::SetAccountFrozen { account, is_frozen } if is_authority => {
+                return self.update_restrictions(account, |value| value.is_frozen = is_frozen);
+            }
             _ => return Outcome::NotAuthorized,
         }
         Outcome::Settled
@@ -165,6 +175,21 @@ impl Registry {
         Outcome::Settled
     }
 
+    fn update_restrictions(
+        &mut self,
+        account: AccountId,
+        update_value: impl FnOnce(&mut AccountRestrictions),
+    ) -> Outcome {
+        if account.0 >= self.ownership.account_count() {
+            return Outcome::UnknownAccount;
+        }
+        let mut restrictions = self.get_restrictions(account);
+        update_value(&mut restrictions);
+        let table = self.restrictions.get_or_insert_default();
+        table.set_restrictions(account, restrictions);
+        Outcome::Settled
+    }
+
     /// Returns the outcome of `update_state`, whose changes are kept only if it settles.
     fn update_suspension_state(
         &mut self,
@@ -177,7 +202,7 @@ impl Registry {
         let mut state = self.get_suspension_state(participant);
         let outcome = update_state(&mut state);
         if outcome.is_settled() {
-            self.suspensions.insert_mut(participant, state);
+            self.set_suspension_state(participant, state);
         }
         outcome
     }

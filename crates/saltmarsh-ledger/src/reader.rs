@@ -7,8 +7,8 @@ use arc_swap::ArcSwap;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_types::{
-    AccountId, Batch, BatchKey, Digest, Genesis, Header, Height, Participant, ParticipantId,
-    ValidatorSet,
+    AccountId, AccountRestrictions, Batch, BatchKey, Digest, Genesis, Header, Height, Participant,
+    ParticipantId, ValidatorSet,
 };
 
 use crate::admission::{check_admission, verify_signatures};
@@ -23,6 +23,7 @@ use crate::{
 pub struct AccountState {
     pub owner: ParticipantId,
     pub balance: u64,
+    pub restrictions: AccountRestrictions,
     pub height: Height,
 }
 
@@ -68,6 +69,7 @@ impl FinalizedState {
         Some(AccountState {
             owner: self.get_owner(account)?,
             balance: self.balances.get_balance(account),
+            restrictions: self.state.registry.get_restrictions(account),
             height: self.height(),
         })
     }

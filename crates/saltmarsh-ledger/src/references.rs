@@ -93,14 +93,9 @@ impl<'a> GuardExecutor<'a> {
         self.get_change(signer).0 = is_required;
     }
 
-    /// Appends one outcome per transfer: a guard rejection, or else that of `execute_transfer`,
-    /// which gets the transfer's index.
-    pub fn execute_batch(
-        &mut self,
-        batch: &Batch,
-        outcomes: &mut Vec<Outcome>,
-        mut execute_transfer: impl FnMut(usize) -> Outcome,
-    ) {
+    /// Appends one outcome per transfer: a guard rejection, or else `Settled`, which execution can
+    /// still replace.
+    pub fn check_batch(&mut self, batch: &Batch, outcomes: &mut Vec<Outcome>) {
         let (parent, signer, transfers) = (self.parent, batch.key().participant, batch.transfers());
         let (is_guard_required, current) = self.get_change(signer);
         let unchecked_entries = match batch.content().guard() {
@@ -119,7 +114,7 @@ impl<'a> GuardExecutor<'a> {
             Err(outcome) => return outcomes.resize(outcomes.len() + transfers.len(), outcome),
         };
         current.references.reserve(transfers.len());
-        outcomes.extend(transfers.iter().enumerate().map(|(index, transfer)| {
+        outcomes.extend(transfers.iter().map(|transfer| {
             if let Some(reference) = transfer.reference {
                 if let Some(entries) = &unchecked_entries
                     && (current.contains(&reference) || entries.contains(&reference))
@@ -128,7 +123,7 @@ impl<'a> GuardExecutor<'a> {
                 }
                 current.append_reference(reference);
             }
-            execute_transfer(index)
+            Outcome::Settled
         }));
     }
 

@@ -1,16 +1,17 @@
-//! The authority, the participants, their keys and suspensions, and account ownership.
+//! The authority, the participants, their keys and suspensions, and the accounts' owners and restrictions.
 
 use std::sync::Arc;
 
-use rpds::RedBlackTreeMapSync;
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    AccountId, Authority, Batch, DecodeError, Encode, Height, MAX_PARTICIPANTS, Operation,
-    Participant, ParticipantId, Reader, impl_struct_codec,
+    AccountId, AccountRestrictions, Authority, Batch, DecodeError, Encode, Height,
+    MAX_PARTICIPANTS, Operation, Participant, ParticipantId, Reader, impl_struct_codec,
 };
 
 use crate::AuthorityState;
+use crate::restrictions::RestrictionTable;
 
 /// A maximal run of consecutive accounts with one owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -95,8 +96,12 @@ pub(crate) struct Registry {
     pub authority: Arc<AuthorityState>,
     pub participants: Arc<Vec<Participant>>,
     /// Only the participants that have ever had an offline key or a suspension.
-    pub suspensions: RedBlackTreeMapSync<ParticipantId, SuspensionState>,
+    suspensions: RedBlackTreeMapSync<ParticipantId, SuspensionState>,
+    /// Derived from `suspensions`.
+    suspended_participants: RedBlackTreeSetSync<ParticipantId>,
     pub ownership: Ownership,
+    /// Present from the first block that executes under protocol version 5.
+    pub restrictions: Option<RestrictionTable>,
 }
 
 impl Registry {
@@ -105,7 +110,9 @@ impl Registry {
             authority: Arc::new(AuthorityState::new(authority)),
             participants: Arc::new(participants),
             suspensions: RedBlackTreeMapSync::default(),
+            suspended_participants: RedBlackTreeSetSync::default(),
             ownership,
+            restrictions: None,
         }
     }
 
@@ -131,9 +138,26 @@ impl Registry {
             .unwrap_or_default()
     }
 
+    pub fn set_suspension_state(&mut self, participant: ParticipantId, state: SuspensionState) {
+        match state.suspension_height {
+            Some(_) => self.suspended_participants.insert_mut(participant),
+            None => _ = self.suspended_participants.remove_mut(&participant),
+        }
+        self.suspensions.insert_mut(participant, state);
+    }
+
     pub fn is_suspended(&self, signer: ParticipantId) -> bool {
-        let state = self.suspensions.get(&signer);
-        state.is_some_and(|state| state.suspension_height.is_some())
+        self.suspended_participants.contains(&signer)
+    }
+
+    pub fn has_suspended_participants(&self) -> bool {
+        !self.suspended_participants.is_empty()
+    }
+
+    #[inline]
+    pub fn get_restrictions(&self, account: AccountId) -> AccountRestrictions {
+        let table = self.restrictions.as_ref();
+        table.map_or_else(Default::default, |table| table.get_restrictions(account))
     }
 
     /// Returns the active participant that executing `batch` would suspend.
@@ -163,7 +187,7 @@ impl Registry {
     pub fn decode_extension(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
         Arc::make_mut(&mut self.authority).decode_record(reader)?;
         for _ in 0..reader.read_count("suspension state count", MAX_PARTICIPANTS)? {
-            self.suspensions.insert_mut(reader.read()?, reader.read()?);
+            self.set_suspension_state(reader.read()?, reader.read()?);
         }
         Ok(())
     }

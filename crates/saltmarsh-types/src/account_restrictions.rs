@@ -27,6 +27,10 @@ impl AccountStatus {
     /// Every status, indexed by its code.
     pub const ALL: [Self; 3] = [Self::Open, Self::Closed, Self::AcceptanceRequired];
 
+    pub fn is_open(&self) -> bool {
+        *self == Self::Open
+    }
+
     fn from_code(code: u8) -> Result<Self, DecodeError> {
         let status = Self::ALL.get(usize::from(code)).copied();
         status.ok_or(DecodeError::unsupported("account status", code))
@@ -65,6 +69,13 @@ pub struct AccountRestrictions {
     pub status: AccountStatus,
     /// Set by the authority. A frozen account neither pays nor receives.
     pub is_frozen: bool,
+}
+
+impl fmt::Display for AccountRestrictions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let suffix = if self.is_frozen { " (FROZEN)" } else { "" };
+        write!(formatter, "{}{suffix}", self.status)
+    }
 }
 
 impl Encode for AccountRestrictions {

@@ -61,7 +61,7 @@ fn is_default_block_limit(max_block_transfers: &u64) -> bool {
 
 impl Encode for Parameters {
     fn encode(&self, output: &mut Vec<u8>) {
-        self.list_values()
+        self.list_encoded_values()
             .for_each(|(_, value)| value.encode(output));
     }
 }
@@ -135,15 +135,17 @@ impl Parameters {
         }
     }
 
-    /// Returns the name and the value of each parameter, in the order of the encoding. The last one,
-    /// `max_block_transfers`, is omitted at its default.
-    pub fn list_values(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
-        let constraints = self.list_constraints(1);
-        let value_count = constraints.len() - usize::from(!self.has_block_limit());
-        constraints
-            .into_iter()
-            .take(value_count)
-            .map(|(name, value, _)| (name, value))
+    /// Returns the name and the value of each parameter, in the order of the encoding.
+    pub fn list_values(&self) -> impl ExactSizeIterator<Item = (&'static str, u64)> + use<> {
+        let constraints = self.list_constraints(1).into_iter();
+        constraints.map(|(name, value, _)| (name, value))
+    }
+
+    /// Omits the last value, `max_block_transfers`, at its default.
+    fn list_encoded_values(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let values = self.list_values();
+        let value_count = values.len() - usize::from(!self.has_block_limit());
+        values.take(value_count)
     }
 
     /// Whether `max_block_transfers` differs from its default, and is therefore encoded.
@@ -203,7 +205,7 @@ impl Parameters {
     }
 
     fn find_difference(&self, other: &Self) -> Option<&'static str> {
-        let mut pairs = self.list_values().zip(other.list_values());
+        let mut pairs = self.list_encoded_values().zip(other.list_encoded_values());
         pairs.find_map(|(left, right)| (left != right).then_some(left.0))
     }
 
@@ -368,6 +370,6 @@ impl Serialize for ParameterTable {
             ProtocolVersion::V1 => Version1Parameters::COUNT,
             _ => usize::MAX,
         };
-        serializer.collect_map(self.0.parameters.list_values().take(count))
+        serializer.collect_map(self.0.parameters.list_encoded_values().take(count))
     }
 }

@@ -2,10 +2,13 @@
 
 use saltmarsh_crypto::{Digest, Salt, hash_parts, merkle};
 
-use crate::{AccountId, Encode, Height, ParticipantId, impl_struct_codec};
+use crate::{
+    AccountId, AccountRestrictions, Decode, DecodeError, Encode, Height, ParticipantId, Reader,
+    impl_struct_codec,
+};
 
-/// Size of an encoded [`AccountRecord`], in bytes.
-pub const ACCOUNT_RECORD_BYTES: usize = 32;
+/// Largest encoded [`AccountRecord`], in bytes. Up to 54, its leaf hash needs one SHA-256 block.
+const MAX_ACCOUNT_RECORD_BYTES: usize = 33;
 
 const STATE_TAG: &[u8; 8] = b"SM1:STAT";
 
@@ -17,25 +20,72 @@ pub struct AccountRecord {
     pub balance: u64,
     /// Hides `balance` from the holder of an adjacent leaf's proof. It differs in each checkpoint.
     pub salt: Salt,
+    /// Present exactly if the checkpoint block executed under protocol version 5 or later. The
+    /// enclosing format states that.
+    pub extension: Option<AccountExtension>,
 }
 
-impl_struct_codec!(AccountRecord {
-    account,
-    owner,
-    balance,
-    salt
-});
+/// The fields that end an [`AccountRecord`] since protocol version 5.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AccountExtension {
+    pub restrictions: AccountRestrictions,
+}
+
+impl_struct_codec!(AccountExtension { restrictions });
+
+impl Encode for AccountRecord {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.account.encode(output);
+        self.owner.encode(output);
+        self.balance.encode(output);
+        self.salt.encode(output);
+        if let Some(extension) = &self.extension {
+            extension.encode(output);
+        }
+    }
+}
+
+/// Reads a record without an extension.
+impl Decode for AccountRecord {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            account: reader.read()?,
+            owner: reader.read()?,
+            balance: reader.read()?,
+            salt: reader.read()?,
+            extension: None,
+        })
+    }
+}
+
+/// Reads a record with an extension.
+pub(crate) struct ExtendedRecord(pub AccountRecord);
+
+impl Decode for ExtendedRecord {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let mut record: AccountRecord = reader.read()?;
+        record.extension = Some(reader.read()?);
+        Ok(Self(record))
+    }
+}
 
 /// Returns the Merkle leaf hash of each element of `records`.
 pub fn hash_account_leaves(records: &[AccountRecord]) -> Vec<Digest> {
     // A chunk's encodings stay in the processor's cache until they are hashed.
     const CHUNK_RECORDS: usize = 1024;
     let mut leaf_hashes = Vec::with_capacity(records.len());
-    let mut buffer = Vec::with_capacity(records.len().min(CHUNK_RECORDS) * ACCOUNT_RECORD_BYTES);
+    let mut buffer =
+        Vec::with_capacity(records.len().min(CHUNK_RECORDS) * MAX_ACCOUNT_RECORD_BYTES);
+    let mut ranges = Vec::new();
     for chunk in records.chunks(CHUNK_RECORDS) {
         buffer.clear();
-        chunk.iter().for_each(|record| record.encode(&mut buffer));
-        let leaves: Vec<&[u8]> = buffer.chunks(ACCOUNT_RECORD_BYTES).collect();
+        for record in chunk {
+            let start_offset = buffer.len();
+            record.encode(&mut buffer);
+            ranges.push(start_offset..buffer.len());
+        }
+        let leaves: Vec<&[u8]> = ranges.drain(..).map(|range| &buffer[range]).collect();
         leaf_hashes.extend(merkle::hash_leaves(&leaves));
     }
     leaf_hashes

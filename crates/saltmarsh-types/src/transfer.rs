@@ -57,6 +57,12 @@ impl Transfer {
         Self { options, ..self }
     }
 
+    #[must_use]
+    pub fn without_options(&self) -> Self {
+        let options = SharedOptions::default();
+        Self { options, ..*self }
+    }
+
     /// Returns the distinct references under which a search finds it.
     #[inline]
     pub fn list_references(&self) -> impl Iterator<Item = Reference> + use<> {
@@ -69,6 +75,19 @@ impl Transfer {
 /// Splits `transfers` into linked groups. An unlinked transfer is a group of one.
 pub fn split_linked_groups(transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {
     transfers.split_inclusive(|transfer| !transfer.options.is_linked)
+}
+
+/// Makes `transfers` one linked group.
+pub fn link_transfers(mut transfers: Vec<Transfer>) -> Vec<Transfer> {
+    for (index_from_end, transfer) in transfers.iter_mut().rev().enumerate() {
+        let is_linked = index_from_end > 0;
+        transfer.options = TransferOptions {
+            is_linked,
+            ..*transfer.options
+        }
+        .into();
+    }
+    transfers
 }
 
 /// The fields of a transfer that need protocol version 5.

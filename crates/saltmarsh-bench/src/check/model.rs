@@ -1,5 +1,6 @@
 //! Check 3: outcomes and balances equal those of a sequential replay, and the total is constant.
 
+use saltmarsh_types::Height;
 use saltmarsh_types::testing::LedgerModel;
 
 use super::{Analysis, Check, Violations};
@@ -57,6 +58,8 @@ impl Analysis<'_> {
                 // The state after an unknown batch is unknown.
                 return;
             };
+            let version = self.genesis.fields().protocol_version;
+            model.start_block(Height(height), block.timestamp_ms, version);
             let mut expected = Vec::new();
             for batch in &batches {
                 expected.extend(model.execute_batch(batch.key().participant, batch.content()));

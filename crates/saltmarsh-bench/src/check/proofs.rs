@@ -37,7 +37,11 @@ fn hash_receipt(block: Fingerprint, receipt: &Receipt) -> ProvenReceipt {
 impl Analysis<'_> {
     pub(super) fn check_proofs(&self, violations: &mut Violations) {
         let validators = self.genesis.validator_set();
-        let max_bytes = get_max_proof_bytes(validators.validator_count(), validators.scheme());
+        let max_bytes = get_max_proof_bytes(
+            validators.validator_count(),
+            validators.scheme(),
+            validators.protocol_version(),
+        );
         for (validator, proof) in self.history.list_proofs() {
             let mut report = |problem: String| {
                 violations.add(

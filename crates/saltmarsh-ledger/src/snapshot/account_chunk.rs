@@ -1,18 +1,22 @@
 //! A snapshot chunk of consecutive accounts, which is a subtree of the accounts tree.
 //!
 //! The encoding is the root of each group of accounts, the owners as maximal (varint owner, varint
-//! length) runs, and the balances. With the group roots, a proof hashes one group only.
+//! length) runs, the balances, and since snapshot version 2 the restrictions. With the group roots,
+//! a proof hashes one group only.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use saltmarsh_crypto::generate_salts;
 use saltmarsh_crypto::merkle::{self, MerkleTree};
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    AccountId, AccountRecord, DecodeError, Digest, Encode, MAX_PARTICIPANTS, ParticipantId, Reader,
-    hash_account_leaves,
+    AccountExtension, AccountId, AccountRecord, DecodeError, Digest, Encode, MAX_PARTICIPANTS,
+    ParticipantId, Reader, hash_account_leaves,
 };
 
-use crate::registry::Ownership;
+use crate::registry::{Ownership, Registry};
+use crate::restrictions::RestrictionTable;
 
 /// Accounts per chunk. A power of two.
 pub(super) const CHUNK_ACCOUNTS: usize = 1 << 17;
@@ -26,20 +30,25 @@ pub(super) struct AccountChunk {
     /// Numbers accounts from the start of the chunk.
     pub ownership: Ownership,
     pub balances: Vec<u64>,
+    /// Covers at least the chunk, with the accounts' own numbers. `None` in snapshot version 1.
+    pub restrictions: Option<RestrictionTable>,
 }
 
 impl AccountChunk {
-    /// Builds and hashes chunk `chunk_index` from the ownership of all accounts.
+    /// Builds and hashes chunk `chunk_index` of the accounts in `registry`.
     pub fn new(
         chunk_index: usize,
         salt_seed: Digest,
-        all_owners: &Ownership,
+        registry: &Registry,
         balances: Vec<u64>,
     ) -> Self {
         let first_account = (chunk_index * CHUNK_ACCOUNTS) as u32;
         let end = first_account + balances.len() as u32;
         let mut ownership = Ownership::default();
-        let ranges = all_owners.get_ranges_from(AccountId(first_account)).iter();
+        let ranges = registry
+            .ownership
+            .get_ranges_from(AccountId(first_account))
+            .iter();
         for range in ranges.take_while(|range| range.first_account.0 < end) {
             let account_count = range.end().min(end) - range.first_account.0.max(first_account);
             ownership.append_accounts(range.owner, account_count);
@@ -50,6 +59,7 @@ impl AccountChunk {
             group_roots: Vec::new(),
             ownership,
             balances,
+            restrictions: registry.restrictions.clone(),
         };
         chunk.group_roots = chunk.compute_group_roots();
         chunk
@@ -59,6 +69,7 @@ impl AccountChunk {
         chunk_index: usize,
         salt_seed: Digest,
         account_count: usize,
+        has_restrictions: bool,
         bytes: Bytes,
     ) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
@@ -90,15 +101,25 @@ impl AccountChunk {
             .copied()
             .map(u64::from_be_bytes)
             .collect();
-        reader.finish()?;
         let first_account = (chunk_index * CHUNK_ACCOUNTS) as u32;
+        let accounts = first_account..first_account + account_count as u32;
+        let restrictions = has_restrictions
+            .then(|| RestrictionTable::decode_range(accounts, &mut reader))
+            .transpose()?;
+        reader.finish()?;
         Ok(Self {
             first_account,
             salt_seed,
             group_roots,
             ownership,
             balances,
+            restrictions,
         })
+    }
+
+    /// The numbers of the chunk's accounts.
+    pub fn accounts(&self) -> Range<u32> {
+        self.first_account..self.first_account + self.balances.len() as u32
     }
 
     /// Returns the root of the chunk's subtree according to the stored group roots.
@@ -129,11 +150,15 @@ impl AccountChunk {
                 if index == ranges[0].end() {
                     ranges = &ranges[1..];
                 }
+                let account = AccountId(self.first_account + index);
                 AccountRecord {
-                    account: AccountId(self.first_account + index),
+                    account,
                     owner: ranges[0].owner,
                     balance: self.balances[index as usize],
                     salt,
+                    extension: self.restrictions.as_ref().map(|table| AccountExtension {
+                        restrictions: table.get_restrictions(account),
+                    }),
                 }
             })
             .collect()
@@ -157,9 +182,14 @@ impl Encode for AccountChunk {
             write_varint(output, range.owner.0.into());
             write_varint(output, range.account_count.into());
         }
-        output.reserve_exact(size_of_val(self.balances.as_slice()));
+        let mut restrictions = Vec::new();
+        if let Some(table) = &self.restrictions {
+            table.encode_range(self.accounts(), &mut restrictions);
+        }
+        output.reserve_exact(size_of_val(self.balances.as_slice()) + restrictions.len());
         self.balances
             .iter()
             .for_each(|balance| balance.encode(output));
+        output.extend(restrictions);
     }
 }

@@ -8,7 +8,7 @@ use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{Digest, Encode, Height};
 
 use super::account_chunk::{AccountChunk, CHUNK_ACCOUNTS};
-use super::manifest::{Metadata, SnapshotManifest};
+use super::manifest::{Metadata, SnapshotManifest, SnapshotVersion};
 use crate::balances::{Balances, Overlay};
 use crate::state::BlockState;
 
@@ -52,8 +52,7 @@ impl CheckpointJob {
             balances,
             overlays,
         } = self;
-        let ownership = &state.registry.ownership;
-        let account_count = ownership.account_count() as usize;
+        let account_count = state.registry.ownership.account_count() as usize;
         let balance_chunks = balances.copy_chunks(&overlays, account_count, CHUNK_ACCOUNTS);
         drop((balances, overlays));
 
@@ -61,13 +60,17 @@ impl CheckpointJob {
             .into_iter()
             .enumerate()
             .map(|(chunk_index, balances)| {
-                AccountChunk::new(chunk_index, state.salt_seed, ownership, balances)
+                AccountChunk::new(chunk_index, state.salt_seed, &state.registry, balances)
             })
             .map(|chunk| (chunk.compute_root(), Bytes::from(chunk.to_bytes())))
             .unzip();
         let metadata_chunks = encode_metadata_chunks(&state);
         let manifest = SnapshotManifest {
             metadata: Metadata {
+                version: match state.registry.restrictions {
+                    None => SnapshotVersion::V1,
+                    Some(_) => SnapshotVersion::V2,
+                },
                 header: state.header.clone(),
                 history: state.history.clone(),
                 validator_set: state.validator_set.clone(),

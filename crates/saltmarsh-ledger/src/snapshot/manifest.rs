@@ -16,11 +16,18 @@ const METADATA_TAG: &[u8; 8] = b"SM1:META";
 /// Largest number of metadata chunks, which hold 64 GiB.
 const MAX_METADATA_CHUNKS: usize = 1 << 16;
 
-define_format_version! { SnapshotVersion("snapshot version") { V1 = 1 } }
+define_format_version! {
+    pub(super) SnapshotVersion("snapshot version") {
+        V1 = 1,
+        /// The checkpoint block executed under protocol version 5 or later.
+        V2 = 2,
+    }
+}
 
 /// The preimage of [`StateSummary::metadata_digest`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Metadata {
+    pub version: SnapshotVersion,
     pub header: Header,
     pub history: Frontier,
     pub validator_set: ValidatorSet,
@@ -36,7 +43,7 @@ fn read_digests(reader: &mut Reader, digest_count: usize) -> Result<Vec<Digest>,
 
 impl Encode for Metadata {
     fn encode(&self, output: &mut Vec<u8>) {
-        SnapshotVersion::V1.encode(output);
+        self.version.encode(output);
         self.header.encode(output);
         self.history
             .peaks()
@@ -51,10 +58,11 @@ impl Encode for Metadata {
 
 impl Decode for Metadata {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        reader.read::<SnapshotVersion>()?;
+        let version = reader.read()?;
         let header: Header = reader.read()?;
         let peaks = read_digests(reader, header.height.0.count_ones() as usize)?;
         Ok(Self {
+            version,
             history: Frontier::from_peaks(header.height.0, peaks)
                 .expect("one peak was read per set bit of the height"),
             header,
@@ -100,6 +108,10 @@ impl SnapshotManifest {
 
     pub fn supply(&self) -> Supply {
         self.metadata.supply
+    }
+
+    pub(super) fn has_restrictions(&self) -> bool {
+        self.metadata.version != SnapshotVersion::V1
     }
 
     pub fn chunk_count(&self) -> usize {
@@ -168,8 +180,14 @@ impl SnapshotManifest {
         bytes: Bytes,
     ) -> Result<AccountChunk, SnapshotError> {
         let account_count = CHUNK_ACCOUNTS.min(self.account_count - chunk_index * CHUNK_ACCOUNTS);
-        let chunk =
-            AccountChunk::decode(chunk_index, self.metadata.salt_seed, account_count, bytes)?;
+        let (salt_seed, has_restrictions) = (self.metadata.salt_seed, self.has_restrictions());
+        let chunk = AccountChunk::decode(
+            chunk_index,
+            salt_seed,
+            account_count,
+            has_restrictions,
+            bytes,
+        )?;
         if chunk.compute_root() != self.account_chunk_roots[chunk_index] {
             return Err(SnapshotError::ChunkMismatch(chunk_index));
         }

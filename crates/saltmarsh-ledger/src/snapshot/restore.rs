@@ -9,6 +9,7 @@ use super::manifest::Metadata;
 use crate::deduplication::DeduplicationWindow;
 use crate::references::ReferenceLogs;
 use crate::registry::{Ownership, Registry};
+use crate::restrictions::RestrictionTable;
 use crate::state::{BlockState, CheckpointRoot};
 use crate::{Ledger, SnapshotError, SnapshotManifest};
 
@@ -31,6 +32,7 @@ impl Ledger {
         }
         let mut chunks = chunks.into_iter();
         let mut ownership = Ownership::default();
+        let mut restrictions = manifest.has_restrictions().then(RestrictionTable::default);
         let mut balances = Vec::with_capacity(manifest.account_count);
         let mut metadata_bytes = Vec::new();
         for chunk_index in 0..manifest.chunk_count() {
@@ -42,12 +44,18 @@ impl Ledger {
                 for range in chunk.ownership.ranges() {
                     ownership.append_accounts(range.owner, range.account_count);
                 }
+                if let (Some(table), Some(chunk_table)) = (&mut restrictions, &chunk.restrictions) {
+                    for (account, value) in chunk_table.list_restricted(chunk.accounts()) {
+                        table.set_restrictions(account, value);
+                    }
+                }
                 balances.extend(chunk.balances);
             } else {
                 metadata_bytes.extend_from_slice(&bytes);
             }
         }
-        let state = decode_state(&genesis, manifest, ownership, metadata_bytes.into())?;
+        let mut state = decode_state(&genesis, manifest, ownership, metadata_bytes.into())?;
+        state.registry.restrictions = restrictions;
         Ok(Self::from_state(genesis, state, balances))
     }
 }

@@ -132,6 +132,7 @@ fn account_paths_equal_those_of_one_tree_over_all_accounts() {
             .zip(fixture.network.list_owners())
             .zip(generate_salts(salt_seed, 0))
             .map(|((index, owner), salt)| AccountRecord {
+                extension: None,
                 account: AccountId(index),
                 owner,
                 balance: fixture.get_balance(index),

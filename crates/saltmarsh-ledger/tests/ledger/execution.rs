@@ -119,6 +119,7 @@ fn registers_participants_and_opens_accounts() {
     assert_outcomes(&mut fixture, cases);
     let state = fixture.ledger.get_reader().get_state();
     let expected = AccountState {
+        restrictions: Default::default(),
         owner: ParticipantId(2),
         balance: 7,
         height: Height(1),

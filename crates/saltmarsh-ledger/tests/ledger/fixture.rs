@@ -42,6 +42,14 @@ pub fn build_config() -> TestConfig {
     }
 }
 
+pub fn build_version_5_config() -> TestConfig {
+    ProtocolVersion::enable_unreleased_version();
+    TestConfig {
+        protocol_version: ProtocolVersion::V5,
+        ..build_config()
+    }
+}
+
 pub fn build_version_1_config() -> TestConfig {
     TestConfig {
         protocol_version: ProtocolVersion::V1,
@@ -121,6 +129,11 @@ impl Fixture {
             self.allocate_id(),
             transfers.collect(),
         )
+    }
+
+    pub fn sign_content(&self, signer: u32, content: &BatchContent) -> Batch {
+        self.network
+            .sign_batch(ParticipantId(signer), self.allocate_id(), content)
     }
 
     pub fn sign_sized_batch(&self, signer: u32, transfer_count: usize) -> Batch {

@@ -13,5 +13,7 @@ mod large_blocks;
 mod mempool;
 mod omission;
 mod random_chains;
+mod restrictions;
 mod suspension;
+mod transfer_options;
 mod validation;

@@ -21,7 +21,10 @@ async fn proves_transfers_batches_blocks_and_bundles() {
     endpoint.finalize_batch(&later_batch).await;
 
     let proof: Proof = fetch_binary(endpoint.build_transfer_proof_get(&batch, 1)).await;
-    assert!(proof.to_bytes().len() <= get_max_proof_bytes(2, validators.scheme()));
+    assert!(
+        proof.to_bytes().len()
+            <= get_max_proof_bytes(2, validators.scheme(), validators.protocol_version())
+    );
     let verified = proof.verify(validators).unwrap();
     let transfers: Vec<_> = verified
         .list_receipts()

@@ -160,6 +160,8 @@ impl ChainModel {
     fn execute_block(&mut self, block: &Arc<ExecutedBlock>, coverage: &mut Coverage) {
         let header = &block.header;
         let mut accounts = self.get_accounts(self.get_height()).clone();
+        let version = self.get_latest_validator_set().protocol_version();
+        accounts.start_block(header.height, header.timestamp_ms, version);
         for executed in block.list_batches() {
             let batch = executed.batch;
             self.admit_batch(batch, header);

@@ -167,7 +167,11 @@ impl Checker {
         }
         .to_bytes();
         let validators = self.chain.get_validator_set(certified.epoch);
-        let limit = get_max_proof_bytes(validators.validator_count(), validators.scheme());
+        let limit = get_max_proof_bytes(
+            validators.validator_count(),
+            validators.scheme(),
+            validators.protocol_version(),
+        );
         assert!(
             bytes.len() <= limit,
             "P3: proof size {} of node {node} exceeds {limit}",

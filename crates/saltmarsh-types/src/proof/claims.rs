@@ -5,6 +5,7 @@ use std::ops::Range;
 use saltmarsh_crypto::{Digest, Salt};
 
 use crate::codec::write_list;
+use crate::state::ExtendedRecord;
 use crate::{
     AccountRecord, Batch, Decode, DecodeError, Encode, Header, HeaderSummary, Height,
     MAX_BLOCK_TRANSFERS, Outcome, Reader, Receipt, impl_struct_codec, read_outcomes,
@@ -62,7 +63,7 @@ impl Encode for BlockClaim {
         self.header.encode(output);
         write_list(output, &self.receipts);
         write_list(output, &self.receipt_siblings);
-        self.balances.encode(output);
+        BalanceClaims::write_optional(self.balances.as_ref(), output);
     }
 }
 
@@ -72,7 +73,7 @@ impl Decode for BlockClaim {
             header: reader.read()?,
             receipts: reader.read_list("receipt claim count", MAX_BLOCK_TRANSFERS)?,
             receipt_siblings: reader.read_list("receipt sibling count", MAX_SIBLINGS)?,
-            balances: reader.read()?,
+            balances: BalanceClaims::read_optional(reader)?,
         })
     }
 }
@@ -204,28 +205,64 @@ impl Decode for ClaimedReceipts {
 pub struct BalanceClaims {
     pub account_count: u64,
     pub metadata_digest: Digest,
-    /// At least one, in strictly ascending order of account.
+    /// At least one, in strictly ascending order of account. All or none have an extension.
     pub records: Vec<AccountRecord>,
     /// The multiproof of `records`.
     pub siblings: Vec<Digest>,
 }
 
-impl Encode for BalanceClaims {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.account_count.encode(output);
-        self.metadata_digest.encode(output);
-        write_list(output, &self.records);
-        write_list(output, &self.siblings);
-    }
-}
+impl BalanceClaims {
+    // The first byte of optional claims.
+    const ABSENT_KIND: u8 = 0;
+    const BASIC_KIND: u8 = 1;
+    const EXTENDED_KIND: u8 = 2;
 
-impl Decode for BalanceClaims {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            account_count: reader.read()?,
-            metadata_digest: reader.read()?,
-            records: reader.read_list("balance claim count", MAX_CLAIMS)?,
+    fn write_optional(claims: Option<&Self>, output: &mut Vec<u8>) {
+        let Some(claims) = claims else {
+            return output.push(Self::ABSENT_KIND);
+        };
+        output.push(
+            match claims.records.first().and_then(|record| record.extension) {
+                Some(_) => Self::EXTENDED_KIND,
+                None => Self::BASIC_KIND,
+            },
+        );
+        claims.account_count.encode(output);
+        claims.metadata_digest.encode(output);
+        write_list(output, &claims.records);
+        write_list(output, &claims.siblings);
+    }
+
+    fn read_optional(reader: &mut Reader) -> Result<Option<Self>, DecodeError> {
+        const COUNT_FIELD: &str = "balance claim count";
+        let is_extended = match reader.read()? {
+            Self::ABSENT_KIND => return Ok(None),
+            Self::BASIC_KIND => false,
+            Self::EXTENDED_KIND => true,
+            kind => return Err(DecodeError::unsupported("balance claims kind", kind)),
+        };
+        let (account_count, metadata_digest) = (reader.read()?, reader.read()?);
+        let records = if is_extended {
+            let records = reader.read_list(COUNT_FIELD, MAX_CLAIMS)?;
+            // An empty list has the basic kind, so that it has one encoding.
+            if records.is_empty() {
+                return Err(DecodeError::invalid(
+                    COUNT_FIELD,
+                    "0 is below the minimum 1",
+                ));
+            }
+            records
+                .into_iter()
+                .map(|ExtendedRecord(record)| record)
+                .collect()
+        } else {
+            reader.read_list(COUNT_FIELD, MAX_CLAIMS)?
+        };
+        Ok(Some(Self {
+            account_count,
+            metadata_digest,
+            records,
             siblings: reader.read_list("account sibling count", MAX_SIBLINGS)?,
-        })
+        }))
     }
 }

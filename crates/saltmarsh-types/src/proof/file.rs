@@ -3,8 +3,9 @@
 use saltmarsh_crypto::{SALT_BYTES, Scheme};
 
 use crate::{
-    Claims, Decode, DecodeError, Encode, Evidence, Finalization, HEADER_BYTES, MAX_RECEIPT_BYTES,
-    MAX_TRANSFERS, Reader, define_format_version, get_max_leader_state_bytes, get_quorum,
+    Claims, Decode, DecodeError, Encode, Evidence, Finalization, HEADER_BYTES, MAX_BLOCK_TRANSFERS,
+    MAX_RECEIPT_BYTES, MAX_TRANSFER_OPTIONS_BYTES, MAX_TRANSFERS, ProtocolVersion, Reader,
+    define_format_version, get_max_leader_state_bytes, get_quorum,
 };
 
 /// Largest proof file, in bytes.
@@ -19,14 +20,22 @@ define_format_version! { ProofFileVersion("proof file version") { V1 = 1 } }
 define_format_version! { EvidenceFileVersion("evidence file version") { V1 = 1 } }
 
 /// Returns the largest size of a proof of one transfer that is certified below height 2^40.
-/// Each doubling of the block's receipt count beyond 4,096 adds 32 bytes.
-pub fn get_max_proof_bytes(validator_count: usize, scheme: Scheme) -> usize {
+/// The transfer executed under `version`.
+pub fn get_max_proof_bytes(
+    validator_count: usize,
+    scheme: Scheme,
+    version: ProtocolVersion,
+) -> usize {
     const VOTE_BYTES: usize = 49;
     const HEADER_SUMMARY_BYTES: usize = 52;
     const HISTORY_DEPTH: usize = 40;
-    const RECEIPTS_DEPTH: usize = MAX_TRANSFERS.next_power_of_two().ilog2() as usize;
     /// The version, scheme, certified height, position, two kinds, one flag and four list lengths.
     const FRAMING_BYTES: usize = 1 + 1 + 8 + 2 + 2 + 1 + 4;
+    let (max_receipt_count, options_bytes) = match version < ProtocolVersion::V5 {
+        true => (MAX_TRANSFERS, 0),
+        false => (MAX_BLOCK_TRANSFERS, MAX_TRANSFER_OPTIONS_BYTES),
+    };
+    let receipts_depth = max_receipt_count.next_power_of_two().ilog2() as usize;
     let bitmap_bytes = validator_count.div_ceil(8) + 1;
     MAGIC_BYTES
         + FRAMING_BYTES
@@ -36,8 +45,9 @@ pub fn get_max_proof_bytes(validator_count: usize, scheme: Scheme) -> usize {
         + VOTE_BYTES
         + HEADER_SUMMARY_BYTES
         + MAX_RECEIPT_BYTES
+        + options_bytes
         + SALT_BYTES
-        + 32 * (HISTORY_DEPTH + RECEIPTS_DEPTH)
+        + 32 * (HISTORY_DEPTH + receipts_depth)
         + bitmap_bytes
         + get_quorum(validator_count) * scheme.signature_size()
 }

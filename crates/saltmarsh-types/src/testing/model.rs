@@ -1,15 +1,29 @@
 //! The reference model of execution. It shares no logic with the ledger that it checks.
 
-use crate::{AccountId, BatchContent, Genesis, Operation, Outcome, ParticipantId, Transfer};
+use std::collections::BTreeMap;
 
-/// Sequential execution of transfers, issuance, redemption and the opening of accounts.
+use crate::{
+    AccountId, AccountRestrictions, AccountStatus, BatchContent, Genesis, Height, Operation,
+    Outcome, ParticipantId, ProtocolVersion, Transfer,
+};
+
+/// Sequential execution of transfers, linked groups, issuance, redemption, the opening and the
+/// restrictions of accounts, and the authority's suspensions.
 #[derive(Debug, Clone)]
 pub struct LedgerModel {
     /// Indexed by account, like `balances`.
     owners: Vec<ParticipantId>,
     balances: Vec<u64>,
+    restrictions: BTreeMap<AccountId, AccountRestrictions>,
     participant_count: usize,
     supply: u128,
+    /// The height of each suspension in force.
+    suspensions: BTreeMap<ParticipantId, Height>,
+    /// `suspensions` before the current block.
+    parent_suspensions: BTreeMap<ParticipantId, Height>,
+    height: Height,
+    timestamp_ms: u64,
+    version: ProtocolVersion,
 }
 
 impl LedgerModel {
@@ -26,7 +40,28 @@ impl LedgerModel {
             participant_count: genesis.fields().participants.len(),
             supply: balances.iter().copied().map(u128::from).sum(),
             balances,
+            restrictions: BTreeMap::new(),
+            suspensions: BTreeMap::new(),
+            parent_suspensions: BTreeMap::new(),
+            height: Height(0),
+            timestamp_ms: genesis.fields().timestamp_ms,
+            version: genesis.fields().protocol_version,
         }
+    }
+
+    /// Sets the block in which the following batches execute.
+    pub fn start_block(&mut self, height: Height, timestamp_ms: u64, version: ProtocolVersion) {
+        (self.height, self.timestamp_ms, self.version) = (height, timestamp_ms, version);
+        self.parent_suspensions.clone_from(&self.suspensions);
+    }
+
+    pub fn get_restrictions(&self, account: AccountId) -> AccountRestrictions {
+        self.restrictions.get(&account).copied().unwrap_or_default()
+    }
+
+    /// Returns the height of the suspension of `participant` that is in force.
+    pub fn get_suspension_height(&self, participant: ParticipantId) -> Option<Height> {
+        self.suspensions.get(&participant).copied()
     }
 
     /// Indexed by account.
@@ -42,16 +77,54 @@ impl LedgerModel {
     /// Executes a valid batch of `signer`, and returns one outcome per receipt.
     ///
     /// # Panics
-    /// Panics on a registration, a key rotation or a guard, because the model has no keys or heights.
+    /// Panics on a registration, a key rotation or a guard, because the model has no keys or logs.
+    /// Also panics on a field that the block's protocol version lacks.
     pub fn execute_batch(&mut self, signer: ParticipantId, content: &BatchContent) -> Vec<Outcome> {
+        assert!(
+            content.get_min_protocol_version() <= self.version,
+            "version {} executes {content:?}",
+            self.version
+        );
         match content {
-            BatchContent::Transfers(transfers) => transfers
-                .iter()
-                .map(|transfer| self.execute_transfer(signer, transfer))
-                .collect(),
-            BatchContent::Operation(operation) => vec![self.execute_operation(signer, operation)],
             BatchContent::GuardedTransfers { .. } => panic!("the model does not support guards"),
+            _ if self.parent_suspensions.contains_key(&signer) => {
+                vec![Outcome::ParticipantSuspended; content.receipt_count()]
+            }
+            BatchContent::Transfers(transfers) => {
+                let mut outcomes = Vec::with_capacity(transfers.len());
+                for (index, transfer) in transfers.iter().enumerate() {
+                    match &transfers[outcomes.len()..=index] {
+                        _ if transfer.options.is_linked => {}
+                        [single] => outcomes.push(self.execute_transfer(signer, single)),
+                        group => outcomes.extend(self.execute_group(signer, group)),
+                    }
+                }
+                outcomes
+            }
+            BatchContent::Operation(operation) => vec![self.execute_operation(signer, operation)],
         }
+    }
+
+    fn execute_group(&mut self, signer: ParticipantId, group: &[Transfer]) -> Vec<Outcome> {
+        let accounts = group.iter().flat_map(|item| [item.payer, item.payee]);
+        let save_balance = |AccountId(number)| Some((number, *self.balances.get(number as usize)?));
+        let (saved_balances, saved_supply) = (
+            Vec::from_iter(accounts.filter_map(save_balance)),
+            self.supply,
+        );
+        for (index, transfer) in group.iter().enumerate() {
+            let outcome = self.execute_transfer(signer, transfer);
+            if !outcome.is_settled() {
+                for (number, balance) in saved_balances {
+                    self.balances[number as usize] = balance;
+                }
+                self.supply = saved_supply;
+                let mut outcomes = vec![Outcome::LinkedFailed; group.len()];
+                outcomes[index] = outcome;
+                return outcomes;
+            }
+        }
+        vec![Outcome::Settled; group.len()]
     }
 
     fn execute_operation(&mut self, signer: ParticipantId, operation: &Operation) -> Outcome {
@@ -75,7 +148,49 @@ impl LedgerModel {
                     .resize(self.owners.len() + account_count as usize, owner);
                 self.balances.resize(self.owners.len(), 0);
             }
-            (_, Operation::OpenAccounts { .. } | Operation::ChangeValidators(_)) => {
+            (_, &Operation::SetAccountStatus { account, status }) => {
+                match self.owners.get(account.0 as usize) {
+                    None => return Outcome::UnknownAccount,
+                    Some(&owner) if owner != signer => return Outcome::NotAuthorized,
+                    Some(_) => self.restrictions.entry(account).or_default().status = status,
+                }
+            }
+            (ParticipantId::AUTHORITY, &Operation::SetAccountFrozen { account, is_frozen }) => {
+                if account.0 as usize >= self.owners.len() {
+                    return Outcome::UnknownAccount;
+                }
+                self.restrictions.entry(account).or_default().is_frozen = is_frozen;
+            }
+            (
+                ParticipantId::AUTHORITY,
+                Operation::SuspendParticipant { participant }
+                | Operation::ResumeParticipant { participant, .. },
+            ) if participant.0 as usize >= self.participant_count => {
+                return Outcome::UnknownParticipant;
+            }
+            (ParticipantId::AUTHORITY, &Operation::SuspendParticipant { participant }) => {
+                self.suspensions.insert(participant, self.height);
+            }
+            (
+                ParticipantId::AUTHORITY,
+                &Operation::ResumeParticipant {
+                    participant,
+                    suspension_height,
+                },
+            ) => {
+                if suspension_height >= self.height
+                    || self.get_suspension_height(participant) != Some(suspension_height)
+                {
+                    return Outcome::SuspensionMismatch;
+                }
+                self.suspensions.remove(&participant);
+            }
+            (
+                _,
+                Operation::OpenAccounts { .. }
+                | Operation::ChangeValidators(_)
+                | Operation::SetAccountFrozen { .. },
+            ) => {
                 return Outcome::NotAuthorized;
             }
             _ => panic!("the model does not support {operation:?}"),
@@ -102,6 +217,37 @@ impl LedgerModel {
         let [debited, credited] = [debited, credited].map(|account| Some(account?.0 as usize));
         if debited.max(credited) >= Some(self.balances.len()) {
             return Outcome::UnknownAccount;
+        }
+        if transfer.options.deadline_ms.unwrap_or(u64::MAX) < self.timestamp_ms {
+            return Outcome::DeadlinePassed;
+        }
+        if let (Some(_), Some(payee_index)) = (debited, credited)
+            && payer != payee
+            && self.version >= ProtocolVersion::V5
+        {
+            let (restrictions, owner) = (self.get_restrictions(payee), self.owners[payee_index]);
+            let rules = [
+                (
+                    self.get_restrictions(payer).is_frozen,
+                    Outcome::PayerBlocked,
+                ),
+                (restrictions.is_frozen, Outcome::PayeeBlocked),
+                (
+                    self.parent_suspensions.contains_key(&owner),
+                    Outcome::PayeeBlocked,
+                ),
+                (
+                    restrictions.status == AccountStatus::Closed,
+                    Outcome::PayeeClosed,
+                ),
+                (
+                    restrictions.status == AccountStatus::AcceptanceRequired && owner != signer,
+                    Outcome::AcceptanceRequired,
+                ),
+            ];
+            if let Some((_, outcome)) = rules.into_iter().find(|rule| rule.0) {
+                return outcome;
+            }
         }
         if debited.is_some_and(|index| self.balances[index] < amount) {
             return Outcome::InsufficientFunds;

@@ -57,6 +57,7 @@ impl SampleHistory {
             .zip(network.list_owners())
             .zip(generate_salts(Digest([4; 32]), 0))
             .map(|((account, owner), salt)| AccountRecord {
+                extension: None,
                 account: AccountId(account),
                 owner,
                 balance: 7_u64.pow(account),

@@ -219,7 +219,7 @@ fn largest_transfer_proof_meets_the_stated_bound_exactly() {
             expected
         );
         assert_eq!(
-            get_max_proof_bytes(validator_count as usize, scheme),
+            get_max_proof_bytes(validator_count as usize, scheme, ProtocolVersion::V4),
             expected
         );
     }

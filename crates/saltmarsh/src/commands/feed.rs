@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Only transfers with this UUID or text reference
     #[arg(long, value_parser = parse_reference_argument)]
     reference: Option<Reference>,
+    /// Only returns of the payment with this reference
+    #[arg(long, value_parser = parse_reference_argument, value_name = "REFERENCE")]
+    original_reference: Option<Reference>,
     /// Start at this position
     #[arg(long, default_value = "0", value_name = "HEIGHT[:INDEX]")]
     cursor: Cursor,
@@ -53,6 +56,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         participant: arguments.participant,
         account: arguments.account,
         reference: arguments.reference,
+        original_reference: arguments.original_reference,
         include_rejected: arguments.include_rejected,
         confirm_completeness: arguments.confirm_completeness,
     });

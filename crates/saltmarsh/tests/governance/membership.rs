@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltmarsh_crypto::Scheme;
 use saltmarsh_node::NodeConfig;
-use saltmarsh_types::get_max_proof_bytes;
+use saltmarsh_types::{ProtocolVersion, get_max_proof_bytes};
 
 use crate::load::Load;
 use crate::network::{Network, wait_until};
@@ -101,7 +101,8 @@ fn migrates_through_every_scheme_under_load() {
     ] {
         let size_bytes = network.workspace.read_file(&format!("{scheme}.bin")).len();
         assert!(
-            (3 * signature_bytes..=get_max_proof_bytes(4, scheme)).contains(&size_bytes),
+            (3 * signature_bytes..=get_max_proof_bytes(4, scheme, ProtocolVersion::V4))
+                .contains(&size_bytes),
             "{scheme}: {size_bytes}"
         );
     }

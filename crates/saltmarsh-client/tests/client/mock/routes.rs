@@ -351,6 +351,8 @@ async fn get_account(
         _ => (balance, state.get_height()),
     };
     Json(AccountResponse {
+        status: Default::default(),
+        is_frozen: false,
         account,
         owner: ParticipantId(0),
         balance,

@@ -169,7 +169,7 @@ impl Consumer {
     ) -> ApiResult<Self> {
         let requested_at = Some(Instant::now());
         if let (Some(_), Some((_, AccessScope::Participant(id)))) =
-            (query.reference, context.access)
+            (query.get_indexed_reference(), context.access)
         {
             query.participant.get_or_insert(id);
         }
@@ -263,7 +263,7 @@ async fn scan_page(
         reader.context.authorize_operator().is_ok() || authorize_account(reader, account).is_ok()
     });
     let mut scan = BlockScan::new(reader, account, cursor.height..reader.height().next())
-        .with_reference(query.reference)
+        .with_reference(query.get_indexed_reference())
         .with_wait_limit(wait_time);
     let (mut entries, mut proof_cost) = (Vec::new(), 0);
     let mut proof_memory = reader.context.reserve_memory(0)?;
@@ -317,7 +317,8 @@ fn is_match(
     outcome: Outcome,
 ) -> bool {
     let is_visible = |scope| may_see_transfer(scope, reader.state(), signer, transfer, outcome);
-    is_selected(query.account, query.reference, transfer)
+    is_selected(query.account, None, transfer)
+        && query.matches_references(transfer)
         && (outcome.is_settled() || query.include_rejected == Some(true))
         && query
             .participant

@@ -28,6 +28,8 @@ pub(super) async fn get_account(
         account,
         owner: state.owner,
         balance: state.balance,
+        status: state.restrictions.status,
+        is_frozen: state.restrictions.is_frozen,
         finalized_height: state.height,
     }))
 }

@@ -290,14 +290,14 @@ impl<'a> BlockScan<'a> {
     }
 }
 
-/// Whether `transfer` names `account` and has `reference`, as far as those are present.
+/// Whether `transfer` names `account` and is indexed under `reference`, as far as those are present.
 pub fn is_selected(
     account: Option<AccountId>,
     reference: Option<Reference>,
     transfer: &Transfer,
 ) -> bool {
     account.is_none_or(|account| account == transfer.payer || account == transfer.payee)
-        && reference.is_none_or(|reference| transfer.reference == Some(reference))
+        && reference.is_none_or(|reference| transfer.list_references().any(|own| own == reference))
 }
 
 /// Returns the transfers of `block` for which `is_match(signer, transfer, outcome)` holds.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use saltmarsh_types::{BatchContent, Height};
+use saltmarsh_types::{BatchContent, Height, Transfer};
 
 use super::pages::{RunFile, RunWriter, get_temporary_path};
 use super::{DIRECTORY, FAN_OUT_BITS, Run, RunError, compute_fingerprint, convert_to_option};
@@ -131,7 +131,7 @@ impl<F: FnMut() -> bool> IndexBuilder<'_, F> {
                 return Err(RunError::Unavailable);
             };
             let transfers = contents.iter().flat_map(BatchContent::transfers);
-            for reference in transfers.filter_map(|transfer| transfer.reference) {
+            for reference in transfers.flat_map(Transfer::list_references) {
                 entries.push(run.encode_entry(compute_fingerprint(reference), height));
             }
         }

@@ -72,7 +72,11 @@ impl Search {
     async fn scan_feed(&self, feed: &mut Feed) -> Result<Option<FeedEntry>, ClientError> {
         while feed.cursor().height <= self.end_height {
             let mut entries = feed.next_final_page().await?.into_iter();
-            if let Some(entry) = entries.find(|entry| entry.to_transfer() == self.transfer) {
+            // As in the ledger's record, options do not distinguish two transfers.
+            let is_equal = |entry: &FeedEntry| {
+                entry.to_transfer().without_options() == self.transfer.without_options()
+            };
+            if let Some(entry) = entries.find(is_equal) {
                 return Ok(Some(entry));
             }
         }

@@ -77,10 +77,12 @@ pub fn print_proof(verdict: &Verdict) -> Result<()> {
         account,
         owner,
         balance,
+        restrictions,
     } in &report.balances
     {
+        let status = restrictions.map_or(String::new(), |value| format!(", with the status {value}"));
         print_line!(
-            "Account {account} of participant {owner} held {balance} minor units after block {checkpoint_height}"
+            "Account {account} of participant {owner} held {balance} minor units after block {checkpoint_height}{status}"
         )?;
     }
     Ok(())

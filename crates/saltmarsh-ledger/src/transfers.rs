@@ -1,0 +1,235 @@
+//! Executes transfers and linked groups. `docs/ledger.md` lists their rejections in order.
+
+use saltmarsh_types::{
+    AccountId, AccountStatus, Batch, Outcome, ParticipantId, Transfer, split_linked_groups,
+};
+
+use crate::registry::{OwnedRange, Registry};
+use crate::restrictions::RestrictionTable;
+use crate::state::{BlockState, Supply};
+use crate::working_set::{Slot, WorkingSet};
+
+/// The state that the batches of one block change.
+pub(crate) struct Executor<'a> {
+    pub working_set: WorkingSet,
+    pub registry: Registry,
+    pub supply: Supply,
+    /// Its suspensions apply to the whole block.
+    parent_registry: &'a Registry,
+    timestamp_ms: u64,
+    /// Whether a payee can be blocked by the suspension of its owner.
+    has_suspended_owners: bool,
+    /// Whether [`Self::check_restrictions`] can reject a transfer of the current batch.
+    has_restrictions: bool,
+    /// The previous payer's range. An account's owner never changes.
+    cached_range: Option<OwnedRange>,
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(parent: &'a BlockState, timestamp_ms: u64, working_set: WorkingSet) -> Self {
+        let mut registry = parent.registry.clone();
+        let has_restrictions = parent.validator_set.rules().has_account_restrictions;
+        if has_restrictions {
+            registry.restrictions.get_or_insert_default();
+        }
+        Self {
+            working_set,
+            supply: parent.supply,
+            parent_registry: &parent.registry,
+            timestamp_ms,
+            has_suspended_owners: has_restrictions && registry.has_suspended_participants(),
+            has_restrictions: false,
+            cached_range: None,
+            registry,
+        }
+    }
+
+    /// Executes the transfers of `batch`, whose accounts have `slots`. Each of `outcomes` is a guard
+    /// rejection, which stays, or `Settled`, which a rejection replaces.
+    pub fn execute_transfers(
+        &mut self,
+        batch: &Batch,
+        slots: &[[Slot; 2]],
+        outcomes: &mut [Outcome],
+    ) {
+        let (signer, transfers) = (batch.key().participant, batch.transfers());
+        if self.parent_registry.is_suspended(signer) {
+            return reject_remaining(outcomes, Outcome::ParticipantSuspended);
+        }
+        let table = self.registry.restrictions.as_ref();
+        self.has_restrictions =
+            self.has_suspended_owners || !table.is_none_or(RestrictionTable::is_empty);
+        if !batch.has_transfer_options() {
+            for ((transfer, &slots), outcome) in transfers.iter().zip(slots).zip(outcomes) {
+                if outcome.is_settled()
+                    && let Err(rejection) = self.execute_transfer(signer, transfer, slots)
+                {
+                    *outcome = rejection;
+                }
+            }
+            return;
+        }
+        let mut start = 0;
+        for group in split_linked_groups(transfers) {
+            let indexes = start..start + group.len();
+            start = indexes.end;
+            self.execute_group(
+                signer,
+                group,
+                &slots[indexes.clone()],
+                &mut outcomes[indexes],
+            );
+        }
+    }
+
+    /// Settles all transfers of `group`, or changes nothing.
+    fn execute_group(
+        &mut self,
+        signer: ParticipantId,
+        group: &[Transfer],
+        slots: &[[Slot; 2]],
+        outcomes: &mut [Outcome],
+    ) {
+        if outcomes.iter().all(|outcome| outcome.is_settled()) {
+            let mut transfers = group.iter().zip(slots).enumerate();
+            let Some((index, rejection)) = transfers.find_map(|(index, (transfer, &slots))| {
+                Some((index, self.execute_transfer(signer, transfer, slots).err()?))
+            }) else {
+                return;
+            };
+            outcomes[index] = rejection;
+            for (transfer, &slots) in group[..index].iter().zip(slots).rev() {
+                self.revert_transfer(transfer, slots);
+            }
+        }
+        reject_remaining(outcomes, Outcome::LinkedFailed);
+    }
+
+    #[inline(always)]
+    fn execute_transfer(
+        &mut self,
+        signer: ParticipantId,
+        transfer: &Transfer,
+        [payer_slot, payee_slot]: [Slot; 2],
+    ) -> Result<(), Outcome> {
+        let (payer, payee, amount) = (transfer.payer, transfer.payee, transfer.amount);
+        if signer == ParticipantId::AUTHORITY && payer == AccountId::ISSUANCE {
+            self.check_account_exists(payee)?;
+            self.check_deadline(transfer)?;
+            self.credit_account(payee_slot, amount)?;
+            self.supply.issued += u128::from(amount);
+            return Ok(());
+        }
+        if signer == ParticipantId::AUTHORITY && payee == AccountId::ISSUANCE {
+            self.check_account_exists(payer)?;
+            self.check_deadline(transfer)?;
+            self.debit_account(payer_slot, amount)?;
+            self.supply.redeemed += u128::from(amount);
+            return Ok(());
+        }
+        if payer == AccountId::ISSUANCE || self.find_owner(payer)? != signer {
+            return Err(Outcome::PayerNotOwned);
+        }
+        if payee == AccountId::ISSUANCE {
+            return Err(Outcome::NotAuthorized);
+        }
+        self.check_account_exists(payee)?;
+        self.check_deadline(transfer)?;
+        if self.has_restrictions && payer != payee {
+            self.check_restrictions(signer, payer, payee)?;
+        }
+        self.debit_account(payer_slot, amount)?;
+        self.credit_account(payee_slot, amount)
+            .inspect_err(|_| *self.working_set.get_balance_mut(payer_slot) += amount)
+    }
+
+    /// Undoes `transfer`, which is the latest one that settled.
+    fn revert_transfer(&mut self, transfer: &Transfer, [payer_slot, payee_slot]: [Slot; 2]) {
+        let amount = transfer.amount;
+        match transfer.payee {
+            AccountId::ISSUANCE => self.supply.redeemed -= u128::from(amount),
+            _ => *self.working_set.get_balance_mut(payee_slot) -= amount,
+        }
+        match transfer.payer {
+            AccountId::ISSUANCE => self.supply.issued -= u128::from(amount),
+            _ => *self.working_set.get_balance_mut(payer_slot) += amount,
+        }
+    }
+
+    #[inline]
+    fn check_deadline(&self, transfer: &Transfer) -> Result<(), Outcome> {
+        match transfer.options.deadline_ms {
+            Some(deadline_ms) if self.timestamp_ms > deadline_ms => Err(Outcome::DeadlinePassed),
+            _ => Ok(()),
+        }
+    }
+
+    /// `signer` owns `payer` and is not suspended, and `payee` exists.
+    fn check_restrictions(
+        &self,
+        signer: ParticipantId,
+        payer: AccountId,
+        payee: AccountId,
+    ) -> Result<(), Outcome> {
+        if self.registry.get_restrictions(payer).is_frozen {
+            return Err(Outcome::PayerBlocked);
+        }
+        let restrictions = self.registry.get_restrictions(payee);
+        let find_payee_owner = || Some(self.registry.ownership.find_range(payee)?.owner);
+        let is_suspended = |owner| self.parent_registry.is_suspended(owner);
+        if restrictions.is_frozen
+            || (self.has_suspended_owners && find_payee_owner().is_some_and(is_suspended))
+        {
+            return Err(Outcome::PayeeBlocked);
+        }
+        match restrictions.status {
+            AccountStatus::Closed => Err(Outcome::PayeeClosed),
+            AccountStatus::AcceptanceRequired if find_payee_owner() != Some(signer) => {
+                Err(Outcome::AcceptanceRequired)
+            }
+            AccountStatus::Open | AccountStatus::AcceptanceRequired => Ok(()),
+        }
+    }
+
+    #[inline]
+    fn check_account_exists(&self, account: AccountId) -> Result<(), Outcome> {
+        if account.0 >= self.registry.ownership.account_count() {
+            return Err(Outcome::UnknownAccount);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn find_owner(&mut self, account: AccountId) -> Result<ParticipantId, Outcome> {
+        if !self
+            .cached_range
+            .is_some_and(|range| range.contains(account))
+        {
+            self.cached_range = self.registry.ownership.find_range(account);
+        }
+        Ok(self.cached_range.ok_or(Outcome::UnknownAccount)?.owner)
+    }
+
+    #[inline]
+    fn debit_account(&mut self, slot: Slot, amount: u64) -> Result<(), Outcome> {
+        let balance = self.working_set.get_balance_mut(slot);
+        *balance = balance
+            .checked_sub(amount)
+            .ok_or(Outcome::InsufficientFunds)?;
+        Ok(())
+    }
+
+    #[inline]
+    fn credit_account(&mut self, slot: Slot, amount: u64) -> Result<(), Outcome> {
+        let balance = self.working_set.get_balance_mut(slot);
+        *balance = balance.checked_add(amount).ok_or(Outcome::Overflow)?;
+        Ok(())
+    }
+}
+
+/// Gives `rejection` to each of `outcomes` that has none.
+fn reject_remaining(outcomes: &mut [Outcome], rejection: Outcome) {
+    for outcome in outcomes.iter_mut().filter(|outcome| outcome.is_settled()) {
+        *outcome = rejection;
+    }
+}
