@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use saltmarsh_crypto::{PublicKey, Scheme};
@@ -17,7 +18,18 @@ pub struct ProtocolVersion(pub u16);
 
 impl_struct_codec!(ProtocolVersion { 0 });
 
-static MAX_SUPPORTED_VERSION: AtomicU16 = AtomicU16::new(ProtocolVersion::LATEST.0);
+/// Enables [`ProtocolVersion::V5`] in the processes that tests start. Only a development build with
+/// the feature `testing` reads it, and no release build.
+#[cfg(feature = "testing")]
+pub const UNRELEASED_VERSION_VARIABLE: &str = "SALTMARSH_TEST_UNRELEASED_PROTOCOL";
+
+static MAX_SUPPORTED_VERSION: LazyLock<AtomicU16> = LazyLock::new(|| {
+    #[cfg(all(feature = "testing", debug_assertions))]
+    if std::env::var_os(UNRELEASED_VERSION_VARIABLE).is_some() {
+        return ProtocolVersion::V5.0.into();
+    }
+    ProtocolVersion::LATEST.0.into()
+});
 
 impl ProtocolVersion {
     /// The protocol of release 0.1.0.

@@ -80,7 +80,8 @@ pub fn print_proof(verdict: &Verdict) -> Result<()> {
         restrictions,
     } in &report.balances
     {
-        let status = restrictions.map_or(String::new(), |value| format!(", with the status {value}"));
+        let status =
+            restrictions.map_or(String::new(), |value| format!(", with the status {value}"));
         print_line!(
             "Account {account} of participant {owner} held {balance} minor units after block {checkpoint_height}{status}"
         )?;
