@@ -174,7 +174,7 @@ fn earlier_version_refuses_each_new_field_in_admission_validation_and_replay() {
         write_outcomes(&mut encoding, &outcomes);
         let result = fixture
             .ledger
-            .replay_block(&ExecutedBlock::from_bytes(encoding).unwrap().into());
+            .replay_block(&ExecutedBlock::from_bytes(encoding).unwrap());
         assert!(
             matches!(result, Err(InvalidBlock::InvalidBatch { cause, .. }) if cause == expected)
         );
