@@ -18,13 +18,21 @@ pub trait Frame: Sized {
 
     /// Appends the whole frame to `output`.
     fn write_frame(&self, output: &mut Vec<u8>) {
-        let head_offset = output.len();
-        let payload_offset = head_offset + FRAME_HEAD_BYTES;
-        output.resize(payload_offset, 0);
-        output[head_offset] = self.encode_payload(output);
-        let length = (output.len() - payload_offset) as u32;
-        output[head_offset + 1..payload_offset].copy_from_slice(&length.to_be_bytes());
+        write_frame_with(output, |output| self.encode_payload(output));
     }
+}
+
+/// Appends the frame whose payload `encode_payload` appends, and whose kind it returns.
+pub(super) fn write_frame_with(
+    output: &mut Vec<u8>,
+    encode_payload: impl FnOnce(&mut Vec<u8>) -> u8,
+) {
+    let head_offset = output.len();
+    let payload_offset = head_offset + FRAME_HEAD_BYTES;
+    output.resize(payload_offset, 0);
+    output[head_offset] = encode_payload(output);
+    let length = (output.len() - payload_offset) as u32;
+    output[head_offset + 1..payload_offset].copy_from_slice(&length.to_be_bytes());
 }
 
 /// Why one frame cannot be decoded. The decoder continues with the next frame.

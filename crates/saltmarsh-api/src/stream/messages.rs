@@ -5,6 +5,7 @@ use saltmarsh_types::{DecodeError, Encode, Height, Reader, impl_struct_codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::framing::write_frame_with;
 use super::{Acknowledgement, Frame, FrameError};
 use crate::{BatchResponse, ErrorResponse};
 
@@ -170,6 +171,15 @@ impl Frame for ResponseFrame {
             _ => read_remainder(reader).map(|_| Self::Unknown(kind))?,
         })
     }
+}
+
+/// Appends a [`ResponseFrame::Status`] whose response is already encoded.
+pub fn write_status_frame(output: &mut Vec<u8>, sequence: u64, response_json: &[u8]) {
+    write_frame_with(output, |output| {
+        sequence.encode(output);
+        output.extend_from_slice(response_json);
+        STATUS_KIND
+    });
 }
 
 fn read_remainder(reader: &mut Reader) -> Result<Bytes, DecodeError> {

@@ -1,17 +1,16 @@
 //! Clients that do not read their responses, idle connections, and a reverse proxy.
 
-use std::process::{Child, Command};
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::ResponseFuture;
 use saltmarsh_api::{ErrorCode, paths};
-use saltmarsh_devnet::PortReservation;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use crate::proxy::Proxy;
 use crate::support::*;
 
 /// Sends `request_count` requests on a connection with `window_bytes` for each response body. The
@@ -165,45 +164,12 @@ async fn health_checks_without_a_token_continue_across_closed_connections() {
     }
 }
 
-struct Nginx(Child);
-
-impl Drop for Nginx {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
-}
-
 #[tokio::test]
 #[ignore = "needs nginx on PATH; .ci/run installs it and runs this test"]
 async fn event_stream_passes_nginx_with_its_default_settings() {
-    let directory = tempfile::tempdir().unwrap();
     let cluster = TestCluster::start(1, |_| {}).await;
-    let reservation = PortReservation::new(2).unwrap();
-    let address = reservation.list_endpoints()[0].api_listen_address;
-    let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
-        .map(|name| format!("{name}_temp_path {name};"))
-        .concat();
-    let config = format!(
-        "daemon off; master_process off; pid nginx.pid; events {{}}
-        http {{ access_log off; {temporary_paths} server {{ listen {address}; location / {{ proxy_pass {}; }} }} }}",
-        cluster.get_endpoint(0).url
-    );
-    std::fs::write(directory.path().join("nginx.conf"), config).unwrap();
-    let mut command = Command::new("nginx");
-    command
-        .args(["-e", "stderr", "-c", "nginx.conf", "-p"])
-        .arg(directory.path());
-    let _nginx = Nginx(command.spawn().unwrap());
-    wait_until("nginx listens", async || {
-        TcpStream::connect(address).await.is_ok()
-    })
-    .await;
-
-    let proxy = Endpoint {
-        url: format!("http://{address}"),
-        ..cluster.get_endpoint(0)
-    };
+    let nginx = Proxy::start_nginx(&cluster).await;
+    let proxy = &nginx.endpoint;
     let anonymous = configure_client().build().unwrap();
     let request = anonymous.get(format!("{}/v1/accounts/0", proxy.url));
     expect_error(request, ErrorCode::Unauthenticated).await;

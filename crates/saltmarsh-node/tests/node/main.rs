@@ -2,6 +2,7 @@
 
 mod access;
 mod address_proofs;
+mod batch_stream;
 mod configuration;
 mod connections;
 mod epochs;
@@ -11,6 +12,7 @@ mod memory;
 mod monitoring;
 mod peers;
 mod proofs;
+mod proxy;
 mod reads;
 mod recovery;
 mod references;

@@ -2,32 +2,34 @@
 //!
 //! An error response means that the mempool did not take the batch.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
+use saltmarsh_api::stream::StreamQuery;
 use saltmarsh_api::{
     BINARY_CONTENT_TYPE, BatchJson, BatchQuery, BatchResponse, BatchStatus,
     CERTIFICATE_SESSION_HEADER, ErrorCode, JSON_CONTENT_TYPE, MAX_WAIT_MS, READINESS_HEADER,
     Readiness, SubmitQuery, paths,
 };
-use saltmarsh_ledger::{BatchError, ExecutionStatus, SubmitError};
-use saltmarsh_types::{
-    Batch, BatchId, BatchKey, Decode, GovernanceError, MAX_PAYLOAD_BYTES, ParticipantId,
-};
+use saltmarsh_types::{Batch, BatchId, BatchKey, Decode, MAX_PAYLOAD_BYTES, ParticipantId};
+use tokio::sync::{mpsc, oneshot};
 
 use super::extract::{Binary, Path, Query, match_content_type};
-use super::streaming::build_streamed_response;
+use super::streaming::{KEEPALIVE_INTERVAL, build_streamed_response};
 use crate::api::error::{ApiError, ApiResult, check_range};
+use crate::api::services::admission::{
+    admit_batches, get_repeated_batch_status, is_slow_to_verify,
+};
 use crate::api::services::batch_status::{EncodedStatus, StatusRequest, can_change_soon};
 use crate::api::services::body::ReservedBytes;
 use crate::api::services::context::RequestContext;
+use crate::api::services::stream::{StreamSettings, serve_stream};
 use crate::api::state::capacity::Permit;
-use crate::clock::get_unix_time_ms;
-use crate::state::NodeState;
 
 /// A larger body is decoded on the read pool. Every binary batch of transfers is smaller.
 const MAX_INLINE_BINARY_BYTES: usize = 256 << 10;
@@ -76,11 +78,15 @@ pub(super) async fn submit_batch(
         had_connected_quorum: context.node().services.has_connected_quorum(),
     };
 
-    // A validator set change contains up to thousands of signatures.
-    let is_governance = request.key.participant == ParticipantId::GOVERNANCE;
     let (node, offered_batch) = (context.api.node.clone(), batch.clone());
-    let admit = move || Ok((admit_batch(&node, &offered_batch)?, body_permit));
-    let (is_pending, _body_permit) = context.run_task(is_governance || is_large, admit).await?;
+    let admit = move || {
+        Ok((
+            admit_batches(&node, &[offered_batch]).remove(0)?,
+            body_permit,
+        ))
+    };
+    let is_slow = is_large || is_slow_to_verify(&batch);
+    let (is_pending, _body_permit) = context.run_task(is_slow, admit).await?;
     if !is_pending {
         let response = get_repeated_batch_status(&context, request, &batch).await?;
         if timeout.is_zero() || !can_change_soon(&response.status) {
@@ -97,11 +103,62 @@ pub(super) async fn submit_batch(
                 context
                     .node()
                     .metrics
-                    .record_stage("acknowledgement", received_at.elapsed());
+                    .record_acknowledgements([received_at]);
             }
             Ok(response)
         },
     ))
+}
+
+/// Submits many signed batches, and acknowledges them per block.
+///
+/// Both bodies are sequences of binary frames, which `docs/api.md` defines. If the request has a
+/// `Content-Length`, the response starts after its body. Otherwise it starts at once.
+#[utoipa::path(post, path = paths::BATCH_STREAM, params(StreamQuery),
+    request_body(content((Binary = "application/octet-stream"))),
+    responses((status = 200, description = "The response frames", body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn stream_batches(
+    mut context: RequestContext,
+    Query(query): Query<StreamQuery>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Response> {
+    context.is_submission = true;
+    match_content_type(&headers, &[BINARY_CONTENT_TYPE])?;
+    let wait_ms = check_range(
+        "wait_ms",
+        query.wait_ms.unwrap_or(MAX_WAIT_MS),
+        0,
+        MAX_WAIT_MS,
+    )?;
+    let settings = StreamSettings {
+        session_id: parse_session_id(&headers)?,
+        timeout: Duration::from_millis(wait_ms),
+        keepalive_interval: KEEPALIVE_INTERVAL,
+    };
+    let permit = context.reserve_units(&context.api.waiters, 1)?;
+    context.get_reader()?;
+    let has_length = body.size_hint().exact().is_some();
+    let (chunk_sender, mut chunks) = mpsc::unbounded_channel();
+    let (body_end_sender, body_end) = oneshot::channel();
+    tokio::spawn(serve_stream(
+        context,
+        settings,
+        body,
+        chunk_sender,
+        body_end_sender,
+    ));
+    // nginx stops sending a request body when it receives the response head.
+    if has_length {
+        let _ = body_end.await;
+    }
+    let response = build_streamed_response(stream::poll_fn(move |context| {
+        let _permit = &permit;
+        chunks
+            .poll_recv(context)
+            .map(|chunk| chunk.map(Ok::<_, Infallible>))
+    }));
+    Ok(([(CONTENT_TYPE, BINARY_CONTENT_TYPE)], response).into_response())
 }
 
 /// Returns a batch's status, after waiting at most `wait_ms` for a terminal one.
@@ -202,93 +259,4 @@ fn decode_batch(content_type: &str, body: &ReservedBytes) -> ApiResult<Batch> {
         _ => Batch::from_slice(body.as_ref()),
     };
     result.map_err(|error| ApiError::new(ErrorCode::MalformedBatch, error))
-}
-
-/// Returns whether `batch` is now pending. It is not if its ID has executed or is too old.
-fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
-    if node.services.ledger.find_batch(&batch.key()).status != ExecutionStatus::NotExecuted {
-        return Ok(false);
-    }
-    if let Some(reason) = node
-        .describe_low_disk_space()
-        .or_else(|| node.describe_startup_lag())
-    {
-        return Err(ApiError::new(ErrorCode::NotReady, reason));
-    }
-    let error = match insert_batch(node, batch) {
-        Ok(()) => return Ok(true),
-        Err(error @ SubmitError::Overloaded { retry_after_ms, .. }) => {
-            return Err(
-                ApiError::new(ErrorCode::Overloaded, error).with_retry_after_ms(retry_after_ms)
-            );
-        }
-        Err(SubmitError::Invalid(error)) => error,
-    };
-    match error {
-        BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => Ok(false),
-        _ => Err(convert_batch_error(error)),
-    }
-}
-
-fn convert_batch_error(error: BatchError) -> ApiError {
-    let code = match error {
-        // These have a status instead.
-        BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => ErrorCode::Internal,
-        BatchError::InvalidAuthorization(_) => ErrorCode::InvalidAuthorization,
-        BatchError::ParticipantSuspended(_) => ErrorCode::ParticipantSuspended,
-        BatchError::UnknownParticipant(_) => ErrorCode::UnknownSigner,
-        BatchError::InvalidSignature(_) => ErrorCode::InvalidSignature,
-        BatchError::NotYetValid { .. } => ErrorCode::BatchNotYetValid,
-        BatchError::InvalidValidatorChange(GovernanceError::MalformedBatch)
-        | BatchError::SignedValidatorChange(_)
-        | BatchError::MissingPossessionProof(_)
-        | BatchError::InvalidPossessionProof(_)
-        | BatchError::OfflineKeyMisused(_)
-        | BatchError::TooLarge { .. }
-        | BatchError::ProtocolTooOld(_)
-        | BatchError::TooManyAccounts(_) => ErrorCode::MalformedBatch,
-        BatchError::InvalidValidatorChange(_) => ErrorCode::InvalidValidatorChange,
-    };
-    ApiError::new(code, error)
-}
-
-fn insert_batch(node: &NodeState, batch: &Batch) -> Result<(), SubmitError> {
-    let (services, now_ms) = (&node.services, get_unix_time_ms());
-    #[cfg(feature = "hooks")]
-    if !node.hooks.should_keep_submitted_batch(batch) {
-        services.ledger.verify_batch(batch, now_ms)?;
-        return Ok(());
-    }
-    services.submit_batch(batch, now_ms, |task| node.wake_task(task))?;
-    Ok(())
-}
-
-/// Returns the status of a `batch` that the mempool did not verify.
-///
-/// Content that executed, or may have, needs no valid signature, because its signer's key may have
-/// been rotated since.
-async fn get_repeated_batch_status(
-    context: &RequestContext,
-    request: StatusRequest,
-    batch: &Batch,
-) -> ApiResult<EncodedStatus> {
-    let ledger = &context.node().services.ledger;
-    let min_height = match ledger.find_batch(&request.key).status {
-        ExecutionStatus::Executed(height) => Some(height),
-        _ => None,
-    };
-    let response = request
-        .get_status(context.wait_for_height(min_height).await?)
-        .await?;
-    let may_have_executed = matches!(
-        response.status,
-        BatchStatus::Final(_) | BatchStatus::HistoryPruned | BatchStatus::HistoryUnavailable
-    );
-    if !may_have_executed {
-        ledger
-            .get_state()
-            .verify_signature(batch)
-            .map_err(convert_batch_error)?;
-    }
-    Ok(response)
 }

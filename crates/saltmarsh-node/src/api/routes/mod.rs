@@ -47,6 +47,7 @@ struct Document;
 fn list_routes() -> OpenApiRouter {
     OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(batches::submit_batch))
+        .routes(routes!(batches::stream_batches))
         .routes(routes!(batches::get_batch))
         .routes(routes!(ledger::get_account))
         .routes(routes!(ledger::list_owners))

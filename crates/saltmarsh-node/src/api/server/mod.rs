@@ -22,6 +22,7 @@ use self::accept_queue::{
 };
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
+use crate::api::services::admission::admit_batches;
 use crate::api::state::address_signer::LatestSetFn;
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
 use crate::api::state::{ApiState, MemoryBudget};
@@ -155,6 +156,11 @@ fn run_runtime(
             .batch_waiters
             .notify_waiters(&waiter_api.node)
             .await
+    });
+    let admission_api = api.clone();
+    runtime.spawn(async move {
+        let admit = |batches: &[_]| admit_batches(&admission_api.node, batches);
+        admission_api.admission_queue.run_admissions(admit).await
     });
     let admission = receive_between_tasks(receiver, {
         let handler = handler.clone();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltmarsh_api::{BatchResponse, BatchStatus, ErrorCode, Execution};
 use saltmarsh_ledger::ExecutionStatus;
-use saltmarsh_types::{BatchKey, Digest, Encode, Finalization};
+use saltmarsh_types::{BatchKey, Digest, Encode, Finalization, Height};
 use tokio::time::{Instant, timeout_at};
 
 use super::context::RequestContext;
@@ -17,10 +17,8 @@ use super::history::{BatchSearch, ChainReader};
 use super::prover::Prover;
 use crate::api::error::ApiResult;
 
-/// The finalizations and history paths of this many of the latest blocks need no slow read.
-const RECENT_BLOCK_COUNT: u64 = 12;
 /// A shorter loss of the connected quorum, as in a key rotation, does not end a wait.
-const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_millis(500);
+pub const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The API thread reports this many more outcomes than the request had transfers.
 const MAX_EXTRA_INLINE_OUTCOMES: usize = 64;
 
@@ -41,7 +39,8 @@ pub struct EncodedStatus {
     /// The whole [`BatchResponse`].
     pub json: Bytes,
     /// The finalization under which the response's claims verify.
-    finalization: Option<Arc<Finalization>>,
+    pub finalization: Option<Arc<Finalization>>,
+    pub finalized_height: Height,
 }
 
 impl EncodedStatus {
@@ -68,10 +67,7 @@ impl StatusRequest {
     pub async fn get_status(self, reader: ChainReader) -> ApiResult<EncodedStatus> {
         let needs_disk = match reader.state().find_batch(&self.key).status {
             ExecutionStatus::NotExecuted => false,
-            ExecutionStatus::Executed(height) => {
-                height.0 + RECENT_BLOCK_COUNT <= reader.height().0
-                    || !reader.block_store().is_block_in_memory(height)
-            }
+            ExecutionStatus::Executed(height) => !reader.is_recent_block(height),
             ExecutionStatus::OutsideWindow => true,
         };
         let search = match needs_disk {
@@ -102,6 +98,7 @@ impl StatusRequest {
         Ok(EncodedStatus {
             json: reader.context.encode_json(&response)?,
             status: response.status,
+            finalized_height: response.finalized_height,
             finalization,
         })
     }
@@ -115,7 +112,7 @@ impl StatusRequest {
         timeout: Duration,
     ) -> ApiResult<EncodedStatus> {
         let deadline = Instant::now() + timeout;
-        let waiter = context.api.batch_waiters.add_waiter(self.key);
+        let mut subscription = context.api.batch_waiters.subscribe();
         let mut wait_deadline = deadline;
         let mut has_timed_out = timeout.is_zero();
         let mut had_quorum = self.had_connected_quorum;
@@ -136,11 +133,26 @@ impl StatusRequest {
             if is_complete || has_timed_out || context.node().is_stopping() {
                 return result;
             }
-            has_timed_out = timeout_at(wait_deadline, waiter.wait_for_change())
-                .await
-                .is_err();
-            let waiters = &context.api.batch_waiters;
-            waiters
+            let wait_for_change = async {
+                match &result {
+                    Ok(response) => {
+                        subscription.add_waiters(response.finalized_height, [(0, self.key, ())]);
+                        subscription.wait_for_events().await;
+                    }
+                    // The batch may have executed already, so any block permits another attempt.
+                    Err(_) => {
+                        let mut changes = context.node().snapshot.subscribe();
+                        tokio::select! {
+                            _ = changes.changed() => {}
+                            _ = subscription.wait_for_events() => {}
+                        }
+                    }
+                }
+            };
+            has_timed_out = timeout_at(wait_deadline, wait_for_change).await.is_err();
+            drop(result);
+            let turns = &context.api.response_turns;
+            turns
                 .wait_for_turn(context.owner, self.transfer_count)
                 .await;
         }

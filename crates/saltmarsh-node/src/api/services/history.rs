@@ -12,13 +12,16 @@ use saltmarsh_api::{BlockSelector, ErrorCode, MIN_HEIGHT_WAIT_MS};
 use saltmarsh_ledger::{AccountState, ExecutionStatus, FinalizedMetadata};
 use saltmarsh_storage::{BlockStore, FoundBatch, Lookup, StorageError};
 use saltmarsh_types::{
-    AccountId, BatchKey, Epoch, Finalization, Header, Height, ParticipantId, Transition,
+    AccountId, BatchKey, Digest, Epoch, Finalization, Header, Height, ParticipantId, Transition,
     ValidatorSet,
 };
 
 use super::context::RequestContext;
 use crate::api::error::{ApiError, ApiResult};
 use crate::chain::{ChainSnapshot, FinalizationWindow};
+
+/// The finalizations and history paths of this many of the latest blocks need no slow read.
+const RECENT_BLOCK_COUNT: u64 = 12;
 
 /// What the finalized blocks show about a batch key.
 pub enum BatchSearch {
@@ -47,6 +50,27 @@ impl ChainReader {
 
     pub fn block_store(&self) -> &BlockStore {
         &self.context.api.history
+    }
+
+    /// Whether a proof of a batch in the block at `height` needs no slow read.
+    pub fn is_recent_block(&self, height: Height) -> bool {
+        height.0 + RECENT_BLOCK_COUNT > self.height().0
+            && self.block_store().is_block_in_memory(height)
+    }
+
+    /// Returns the path of block `height` under the header at `certified_height`, which is not below it.
+    pub fn get_history_path(
+        &self,
+        height: Height,
+        certified_height: Height,
+    ) -> ApiResult<Vec<Digest>> {
+        if height == certified_height {
+            return Ok(Vec::new());
+        }
+        let lookup = self
+            .block_store()
+            .get_history_path(height, certified_height.0);
+        self.require_available(lookup, format_args!("the history path of block {height}"))
     }
 
     /// Unwraps the lookup of `subject`, which the snapshot shows to exist.
@@ -279,7 +303,7 @@ impl RequestContext {
                     .changed()
                     .await
                     .map_err(ApiError::from_internal_error)?;
-                self.api.batch_waiters.wait_for_turn(self.owner, 0).await;
+                self.api.response_turns.wait_for_turn(self.owner, 0).await;
             }
         };
         let timeout = Duration::from_millis(MIN_HEIGHT_WAIT_MS);

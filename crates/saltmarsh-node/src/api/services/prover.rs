@@ -300,16 +300,7 @@ impl<'a> Prover<'a> {
                 format!("certified_height {certified_height} is below the claimed block {height}");
             return Err(ApiError::new(ErrorCode::InvalidRequest, message));
         }
-        if height == certified_height {
-            return Ok(Vec::new());
-        }
-        let lookup = self
-            .reader
-            .block_store()
-            .get_history_path(height, certified_height.0);
-        let path = self
-            .reader
-            .require_available(lookup, format_args!("the history path of block {height}"))?;
+        let path = self.reader.get_history_path(height, certified_height)?;
         self.last_history_path = Some((height, path.clone()));
         Ok(path)
     }

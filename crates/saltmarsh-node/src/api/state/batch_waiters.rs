@@ -1,141 +1,254 @@
-//! The requests that wait for a batch's status.
+//! The requests and streams that wait for batches, indexed by batch key.
 //!
-//! One task checks all of their keys after each block, and wakes only the requests whose status
-//! changed. Long polls for other batches therefore cost one lookup per block. The woken requests
-//! of different owners then take turns, because one owner can have thousands.
+//! One task looks up the batches of each final block in the index, and wakes only their waiters. Its
+//! work therefore follows the block's size, not the number of waiters.
 
 use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltmarsh_ledger::ExecutionStatus;
-use saltmarsh_types::BatchKey;
-use tokio::sync::{Notify, Semaphore};
-use tokio::task::yield_now;
+use saltmarsh_api::Readiness;
+use saltmarsh_ledger::{ExecutionStatus, FinalizedMetadata, LedgerReader};
+use saltmarsh_storage::{BlockStore, Lookup};
+use saltmarsh_types::{BatchKey, ExecutedBlock, Height};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
-use super::owner::Owner;
 use crate::state::NodeState;
 
-/// The responses that one owner gets per round of the runtime.
-const RESPONSES_PER_TURN: usize = 64;
-/// This many outcomes cost as much as another response.
-const OUTCOMES_PER_RESPONSE: usize = 16;
+/// A stall changes the readiness without any event.
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Where the batch with a waiter's key executed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Inclusion {
+    pub height: Height,
+    pub batch_index: u32,
+    /// The index of the batch's first receipt in the block.
+    pub position: u16,
+    /// The subscriber's number for the waiter.
+    pub sequence: u64,
+}
+
+/// What happened since the previous call of [`Subscription::wait_for_events`]. The index no longer
+/// has the waiters that it names.
+#[derive(Default)]
+pub struct Events {
+    /// In ascending order of height and position.
+    pub inclusions: Vec<Inclusion>,
+    /// The waiters whose batch has expired, or has executed at an unknown position.
+    pub changed_sequences: Vec<u64>,
+    /// Set after a change of the access tokens, the connected quorum or the readiness.
+    pub has_node_changed: bool,
+}
 
 #[derive(Default)]
+struct Inbox {
+    events: Mutex<Option<Events>>,
+    wake: Notify,
+}
+
+impl Inbox {
+    fn post_event(&self, update: impl FnOnce(&mut Events)) {
+        let mut events = self.events.lock();
+        let was_empty = events.is_none();
+        update(events.get_or_insert_default());
+        if was_empty {
+            self.wake.notify_one();
+        }
+    }
+}
+
+/// A batch key, the ID of a subscription, and its number for the waiter.
+type WaiterKey = (BatchKey, u64, u64);
+
+#[derive(Default)]
+struct Index {
+    /// Batch keys sort by their time, so the expired ones come first.
+    waiters: BTreeMap<WaiterKey, Arc<Inbox>>,
+    inboxes: BTreeMap<u64, Arc<Inbox>>,
+    next_id: u64,
+    /// The blocks up to this height have been looked up.
+    height: Height,
+}
+
+impl Index {
+    fn match_block(&mut self, block: &ExecutedBlock) {
+        for (batch_index, executed) in block.list_batches().enumerate() {
+            let key = executed.batch.key();
+            let keys = (key, 0, 0)..=(key, u64::MAX, u64::MAX);
+            for ((_, _, sequence), inbox) in self.waiters.extract_if(keys, |_, _| true) {
+                inbox.post_event(|events| {
+                    events.inclusions.push(Inclusion {
+                        height: block.header.height,
+                        batch_index: batch_index as u32,
+                        position: executed.first_receipt_index as u16,
+                        sequence,
+                    })
+                });
+            }
+        }
+    }
+
+    /// Returns whether every block of `heights` that a waiter may need was in memory.
+    fn match_blocks(&mut self, store: &BlockStore, heights: RangeInclusive<u64>) -> bool {
+        for height in heights.map(Height) {
+            if self.waiters.is_empty() {
+                break;
+            }
+            match store
+                .is_block_in_memory(height)
+                .then(|| store.get_block(height))
+            {
+                Some(Ok(Lookup::Available(block))) => self.match_block(&block),
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    fn advance_to(&mut self, store: &BlockStore, state: &FinalizedMetadata) {
+        let heights = self.height.0 + 1..=state.height().0;
+        self.height = self.height.max(state.height());
+        let has_changed = |key| state.find_batch(&key).status != ExecutionStatus::NotExecuted;
+        let end_key = match self.match_blocks(store, heights) {
+            true => self.waiters.keys().find(|key| !has_changed(key.0)).copied(),
+            false => None,
+        };
+        let end = end_key.map_or(Bound::Unbounded, Bound::Excluded);
+        let keys = (Bound::Unbounded, end);
+        for ((_, _, sequence), inbox) in self.waiters.extract_if(keys, |key, _| has_changed(key.0))
+        {
+            inbox.post_event(|events| events.changed_sequences.push(sequence));
+        }
+    }
+}
+
 pub struct BatchWaiters {
-    entries: Mutex<BTreeMap<u64, (BatchKey, Arc<Notify>)>>,
-    next_id: AtomicU64,
-    /// One entry per authenticated owner.
-    turns: Mutex<BTreeMap<Owner, Arc<Semaphore>>>,
+    ledger: LedgerReader,
+    index: Mutex<Index>,
 }
 
 impl BatchWaiters {
-    pub fn add_waiter(&self, key: BatchKey) -> BatchWaiter<'_> {
-        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let change = Arc::<Notify>::default();
-        self.entries.lock().insert(id, (key, change.clone()));
-        BatchWaiter {
+    pub fn new(ledger: LedgerReader) -> Self {
+        Self {
+            ledger,
+            index: Mutex::default(),
+        }
+    }
+
+    pub fn subscribe<T>(&self) -> Subscription<'_, T> {
+        let (mut index, inbox) = (self.index.lock(), Arc::<Inbox>::default());
+        index.next_id += 1;
+        let id = index.next_id;
+        index.inboxes.insert(id, inbox.clone());
+        Subscription {
             waiters: self,
             id,
-            change,
+            inbox,
+            entries: BTreeMap::new(),
         }
     }
 
-    /// Returns when `owner` may build a response with `outcome_count` outcomes.
-    pub async fn wait_for_turn(&self, owner: Owner, outcome_count: usize) {
-        let create_turn = || Arc::new(Semaphore::new(RESPONSES_PER_TURN));
-        let turn = self
-            .turns
-            .lock()
-            .entry(owner)
-            .or_insert_with(create_turn)
-            .clone();
-        let cost = RESPONSES_PER_TURN.min(1 + outcome_count / OUTCOMES_PER_RESPONSE);
-        let _permit = turn.acquire_many(cost as u32).await;
-        yield_now().await;
-    }
-
-    /// Makes every waiter check its access token again.
+    /// Makes every subscriber check its access token and the validator's state again.
     pub fn wake_all_waiters(&self) {
-        for (_, change) in self.entries.lock().values() {
-            change.notify_one();
+        for inbox in self.index.lock().inboxes.values() {
+            inbox.post_event(|events| events.has_node_changed = true);
         }
     }
 
-    /// Wakes a waiter when its batch has executed or expired, and all of them when the validator
-    /// stops, or loses or regains its connected quorum. It never returns.
+    /// Posts the [`Events`] of all subscriptions. It never returns.
     pub async fn notify_waiters(&self, node: &NodeState) {
         let mut changes = node.snapshot.subscribe();
-        let mut had_quorum = false;
+        let mut previous_state = (false, Readiness::Recovering);
         loop {
-            let (snapshot, has_quorum) =
-                (node.get_snapshot(), node.services.has_connected_quorum());
-            let wakes_all =
-                std::mem::replace(&mut had_quorum, has_quorum) != has_quorum || node.is_stopping();
-            for (key, change) in self.entries.lock().values() {
-                let has_changed = snapshot.as_ref().is_some_and(|snapshot| {
-                    snapshot.state.find_batch(key).status != ExecutionStatus::NotExecuted
-                });
-                if wakes_all || has_changed {
-                    change.notify_one();
-                }
+            if let Some(snapshot) = node.get_snapshot() {
+                let store = &node.services.block_store;
+                self.index.lock().advance_to(store, &snapshot.state);
             }
-            drop(snapshot);
-            changes.changed().await.expect("node holds the sender");
+            let state = (node.services.has_connected_quorum(), node.get_readiness().0);
+            if std::mem::replace(&mut previous_state, state) != state {
+                self.wake_all_waiters();
+            }
+            let _ = timeout(READINESS_POLL_INTERVAL, changes.changed()).await;
         }
     }
 }
 
-/// An entry of [`BatchWaiters`], which is removed on drop.
-pub struct BatchWaiter<'a> {
+/// The waiters of one request or stream, each with a `T`. They leave the index on drop.
+pub struct Subscription<'a, T> {
     waiters: &'a BatchWaiters,
     id: u64,
-    change: Arc<Notify>,
+    inbox: Arc<Inbox>,
+    entries: BTreeMap<u64, (BatchKey, T)>,
 }
 
-impl BatchWaiter<'_> {
-    /// Returns after the first change since the entry was added, or since the previous call.
-    pub async fn wait_for_change(&self) {
-        self.change.notified().await;
+impl<T> Subscription<'_, T> {
+    /// Adds or renews waiters, each with its number. The caller has found that none of their batches
+    /// had executed or expired at `checked_height`.
+    pub fn add_waiters(
+        &mut self,
+        checked_height: Height,
+        waiters: impl IntoIterator<Item = (u64, BatchKey, T)>,
+    ) {
+        let mut index = self.waiters.index.lock();
+        let has_missed_blocks = index.height > checked_height;
+        let state = has_missed_blocks.then(|| self.waiters.ledger.get_state());
+        for (sequence, key, value) in waiters {
+            self.entries.insert(sequence, (key, value));
+            let status = state.as_ref().map(|state| state.find_batch(&key).status);
+            if status.is_some_and(|status| status != ExecutionStatus::NotExecuted) {
+                self.inbox
+                    .post_event(|events| events.changed_sequences.push(sequence));
+            } else {
+                index
+                    .waiters
+                    .insert((key, self.id, sequence), self.inbox.clone());
+            }
+        }
+    }
+
+    /// Returns the waiter that an event names, unless [`Self::cancel_first_waiter`] has.
+    pub fn take_waiter(&mut self, sequence: u64) -> Option<(BatchKey, T)> {
+        self.entries.remove(&sequence)
+    }
+
+    /// Returns the waiter with the lowest number.
+    pub fn get_first_waiter(&self) -> Option<(u64, &T)> {
+        let (&sequence, (_, value)) = self.entries.first_key_value()?;
+        Some((sequence, value))
+    }
+
+    pub fn cancel_first_waiter(&mut self) -> Option<(u64, BatchKey, T)> {
+        let (sequence, (key, value)) = self.entries.pop_first()?;
+        let mut index = self.waiters.index.lock();
+        index.waiters.remove(&(key, self.id, sequence));
+        Some((sequence, key, value))
+    }
+
+    pub fn count_waiters(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Dropping the future loses no event.
+    pub async fn wait_for_events(&self) -> Events {
+        loop {
+            if let Some(events) = self.inbox.events.lock().take() {
+                return events;
+            }
+            self.inbox.wake.notified().await;
+        }
     }
 }
 
-impl Drop for BatchWaiter<'_> {
+impl<T> Drop for Subscription<'_, T> {
     fn drop(&mut self) {
-        self.waiters.entries.lock().remove(&self.id);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::task::JoinSet;
-
-    use saltmarsh_types::ParticipantId;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn woken_requests_of_one_owner_do_not_precede_those_of_another() {
-        for (outcome_count, max_position) in [(0, 2 * RESPONSES_PER_TURN), (4000, 2)] {
-            let waiters = Arc::new(BatchWaiters::default());
-            let tasks: JoinSet<_> = std::iter::repeat_n(0, 5000)
-                .chain([1])
-                .map(|participant| {
-                    let waiters = waiters.clone();
-                    async move {
-                        let owner = Owner::Participant(ParticipantId(participant));
-                        waiters.wait_for_turn(owner, outcome_count).await;
-                        participant
-                    }
-                })
-                .collect();
-            let participants = tasks.join_all().await;
-            let position = participants
-                .iter()
-                .position(|&participant| participant == 1)
-                .unwrap();
-            assert!(position <= max_position, "{position}");
+        let mut index = self.waiters.index.lock();
+        index.inboxes.remove(&self.id);
+        for (&sequence, (key, _)) in &self.entries {
+            index.waiters.remove(&(*key, self.id, sequence));
         }
     }
 }

@@ -87,15 +87,26 @@ impl Permit {
         self.count += count;
         Ok(())
     }
+
+    pub fn get_count(&self) -> usize {
+        self.count
+    }
+
+    /// Releases the units above `max_count`.
+    pub fn reduce_to(&mut self, max_count: usize) {
+        let excess_count = self.count.saturating_sub(max_count);
+        if excess_count > 0 {
+            let mut usage = self.capacity.usage.lock();
+            usage.total_count -= excess_count;
+            *usage.owner_counts.entry(self.owner).or_default() -= excess_count;
+            self.count = max_count;
+        }
+    }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        if self.count > 0 {
-            let mut usage = self.capacity.usage.lock();
-            usage.total_count -= self.count;
-            *usage.owner_counts.entry(self.owner).or_default() -= self.count;
-        }
+        self.reduce_to(0);
     }
 }
 

@@ -1,16 +1,18 @@
 //! What all requests share: access tokens, caches and bounded resources.
 
 pub mod address_signer;
+mod admission_queue;
 mod archive;
 pub mod authenticator;
 pub mod balance_cache;
-mod batch_waiters;
+pub mod batch_waiters;
 mod block_filters;
 pub mod capacity;
 mod certificate_sessions;
 pub mod connections;
 pub mod owner;
 pub mod proof_cache;
+mod response_turns;
 pub mod shared_transitions;
 pub mod worker_pool;
 
@@ -21,6 +23,7 @@ use saltmarsh_storage::BlockStore;
 use saltmarsh_types::Encode;
 
 use self::address_signer::{AddressSigner, LatestSetFn};
+use self::admission_queue::AdmissionQueue;
 use self::archive::WorkerArchive;
 use self::authenticator::Authenticator;
 use self::balance_cache::BalanceCache;
@@ -29,13 +32,17 @@ use self::block_filters::BlockFilters;
 use self::capacity::Capacity;
 use self::certificate_sessions::CertificateSessions;
 use self::proof_cache::ProofCache;
+use self::response_turns::ResponseTurns;
 use self::shared_transitions::SharedTransitions;
 use self::worker_pool::WorkerPool;
+use super::error::ApiResult;
 use crate::config::ApiLimits;
 use crate::state::NodeState;
 
 const MAX_QUEUED_JOBS: usize = 1024;
 const MAX_SCANS: usize = 1024;
+/// The entries of one batch in the queues and indexes of a stream, and in [`BatchWaiters`].
+pub const STREAMED_BATCH_MEMORY_BYTES: usize = 384;
 
 /// The division of `api.max_memory_bytes`. The rest is for the workers' current steps.
 pub struct MemoryBudget {
@@ -76,6 +83,8 @@ pub struct ApiState {
     pub certificate_sessions: CertificateSessions,
     pub block_filters: BlockFilters,
     pub batch_waiters: BatchWaiters,
+    pub response_turns: ResponseTurns,
+    pub admission_queue: AdmissionQueue<ApiResult<bool>>,
     /// For proofs, disk reads and large encodings.
     pub read_pool: Arc<WorkerPool>,
     /// For the feed and statements. Its one thread has a low priority.
@@ -88,6 +97,8 @@ pub struct ApiState {
     /// The encoding, which all responses share. It is constant while the block store is open.
     pub restart_history: Bytes,
     pub waiters: Arc<Capacity>,
+    /// They can use half of `submission_bytes`, so that their answers fit too.
+    pub streamed_batches: Arc<Capacity>,
     pub submission_jobs: Arc<Capacity>,
     pub read_jobs: Arc<Capacity>,
     pub scan_jobs: Arc<Capacity>,
@@ -122,7 +133,9 @@ impl ApiState {
             balance_cache: BalanceCache::default(),
             certificate_sessions: CertificateSessions::default(),
             block_filters: BlockFilters::default(),
-            batch_waiters: BatchWaiters::default(),
+            batch_waiters: BatchWaiters::new(node.services.ledger.clone()),
+            response_turns: ResponseTurns::default(),
+            admission_queue: AdmissionQueue::new(),
             read_pool: Arc::default(),
             public_pool: Arc::default(),
             public_transitions: SharedTransitions::default(),
@@ -130,6 +143,10 @@ impl ApiState {
             scans: Capacity::new("feed consumers and statements", MAX_SCANS),
             requests: Capacity::new("concurrent requests", max_requests),
             waiters: Capacity::new("requests that wait for finality", max_requests),
+            streamed_batches: Capacity::new(
+                "streamed batches without an answer",
+                budget.submission_bytes / 2 / STREAMED_BATCH_MEMORY_BYTES,
+            ),
             submission_jobs: Capacity::new("queued batch operations", max_requests),
             read_jobs: Capacity::new("queued proofs and disk reads", MAX_QUEUED_JOBS),
             scan_jobs: Capacity::new("queued scans", MAX_SCANS),
