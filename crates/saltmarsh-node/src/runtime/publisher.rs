@@ -108,6 +108,7 @@ impl<'a> Publisher<'a> {
             let (now, layout) = (read_clocks(), TermLayout::new(validator.validators()));
             for block in &output.finalized {
                 self.record_block(now, layout, &block.header);
+                self.node.metrics.record_outcomes(&block.outcomes);
                 #[cfg(feature = "hooks")]
                 self.node.hooks.observe_finalized_block(now, block);
             }

@@ -7,6 +7,10 @@ use saltmarsh_types::ValidatorId;
 use crate::access::{build_operator, start_protected_validator};
 use crate::support::*;
 
+const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
+const RUNBOOKS: &str = include_str!("../../../../docs/runbooks.md");
+
 async fn get_participation(endpoint: &Endpoint) -> ParticipationResponse {
     fetch_json(endpoint.build_get(paths::PARTICIPATION, &[])).await
 }
@@ -40,14 +44,17 @@ async fn start_long_term() -> (TestCluster, u64, usize) {
 }
 
 #[tokio::test]
-async fn alert_rules_name_only_exported_metrics() {
+async fn alert_rules_and_dashboard_name_only_exported_metrics() {
     let cluster = start_protected_validator(|_| {}).await;
     let endpoint = build_operator(&cluster);
     endpoint.wait_for_height(2).await;
     let metrics =
         String::from_utf8(fetch_bytes(endpoint.build_get(paths::METRICS, &[])).await).unwrap();
-    let names: Vec<_> = include_str!("../../../../deploy/alerts.yml")
-        .split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
+    let names: Vec<_> = [ALERT_RULES, DASHBOARD]
+        .iter()
+        .flat_map(|text| {
+            text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_')
+        })
         .filter(|word| word.starts_with("saltmarsh_"))
         .collect();
     assert!(!names.is_empty());
@@ -56,6 +63,34 @@ async fn alert_rules_name_only_exported_metrics() {
             .lines()
             .any(|line| line.split([' ', '{']).next() == Some(name));
         assert!(is_exported, "{name} is not exported");
+    }
+}
+
+#[tokio::test]
+async fn metrics_count_receipts_by_outcome() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let endpoint = cluster.get_endpoint(0);
+    let batch = cluster.sign_batch(&[(0, 10, 1), (0, 10, 1), (1, 11, u64::MAX), (0, 10, 1)]);
+    endpoint.finalize_batch(&batch).await;
+    for (outcome, count) in [("settled", 3), ("insufficient_funds", 1), ("overflow", 0)] {
+        let line = format!("saltmarsh_receipts_total{{outcome=\"{outcome}\"}} {count}");
+        endpoint.wait_for_metric(&line).await;
+    }
+}
+
+#[test]
+fn each_alert_links_to_a_runbook() {
+    let anchors: Vec<_> = RUNBOOKS
+        .lines()
+        .filter_map(|line| Some(line.strip_prefix("## ")?.to_lowercase().replace(' ', "-")))
+        .collect();
+    let rules: Vec<_> = ALERT_RULES.split("- alert: ").skip(1).collect();
+    assert!(!rules.is_empty());
+    for rule in rules {
+        let (_, anchor) = rule
+            .split_once("runbook_url: docs/runbooks.md#")
+            .expect(rule);
+        assert!(anchors.contains(&anchor.trim().into()), "{rule}");
     }
 }
 
