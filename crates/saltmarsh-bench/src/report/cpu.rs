@@ -14,6 +14,8 @@ use crate::usage::{CoreTicks, ThreadTimes};
 
 /// The summary omits threads with a smaller share of their process's time.
 const MIN_PRINTED_SHARE: f64 = 0.02;
+/// The prefixes of the names of the API's and the relay's threads.
+const INGRESS_THREADS: [&str; 2] = ["api", "batch"];
 
 /// A role is `None` if no honest validator without a fault had it.
 #[derive(Debug, Serialize)]
@@ -24,7 +26,7 @@ pub struct CpuReport {
     pub non_leader: Option<ValidatorCpu>,
     /// Of those that never led, the one that acknowledged the most batches.
     pub ingress: Option<ValidatorCpu>,
-    /// The CPU time of `ingress` above that of `non_leader`, per further batch that it acknowledged.
+    /// The CPU time of the API and relay threads of `ingress`, per batch that it acknowledged.
     pub ingress_us_per_batch: Option<f64>,
     /// All load generators together.
     pub generators: ProcessCpu,
@@ -108,11 +110,20 @@ impl CpuReport {
                 .map(build_entry),
             non_leader: non_leader.map(build_entry),
             ingress: ingress.map(build_entry),
-            ingress_us_per_batch: ingress.zip(non_leader).and_then(|(ingress, other)| {
-                let batch_count = get_batch_count(&ingress) - get_batch_count(&other);
-                let cpu_us = ingress.cpu_us as f64 - other.cpu_us as f64;
-                (batch_count > 0).then(|| divide(cpu_us, batch_count as f64))
-            }),
+            ingress_us_per_batch: ingress
+                .filter(|usage| get_batch_count(usage) > 0)
+                .map(|usage| {
+                    let threads = usage.threads.iter();
+                    let cpu_us: u64 = threads
+                        .filter(|(name, _)| {
+                            INGRESS_THREADS
+                                .iter()
+                                .any(|prefix| name.starts_with(prefix))
+                        })
+                        .map(|(_, time)| time.computing_us)
+                        .sum();
+                    divide(cpu_us as f64, get_batch_count(&usage) as f64)
+                }),
             generators: ProcessCpu::new(generator_us.sum(), &generator_threads, submitted_count),
         }
     }
