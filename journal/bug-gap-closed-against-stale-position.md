@@ -32,8 +32,4 @@ A review of the other edits of the record found four more.
   While blocks are pruned, no import counts now. If the import did have a reference, the gap therefore stays open until the user accepts it.
   `an_imported_transfer_without_a_reference_does_not_close_a_gap` paid twice before.
 
-Four faults in one mechanism suggest replacing it. Each comes from comparing counts, which cannot tell one payment from another.
-A feed that proves its own completeness would need no count.
-
-These suspicions are unconfirmed: the second fault for a gap that was extended above `confirmed`; and a record that is replaced
-just before a repair, or just after `update_record`, while blocks are pruned.
+A later review found further faults, and [replaced the mechanism](record-repair.md).

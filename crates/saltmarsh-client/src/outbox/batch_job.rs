@@ -30,8 +30,8 @@ pub(super) struct BatchJob {
     batch_tag: Option<BatchTag>,
     /// The batches of this job that may have executed without an acknowledgement.
     unresolved_keys: Vec<BatchKey>,
-    /// Whether the history has every block that was final when the job started.
-    is_history_current: bool,
+    /// A position that covers every block that was final when the job started.
+    current_end: Option<Guard>,
     is_legacy_checked: bool,
     repair_count: usize,
     /// The batches since `started_at` that expired or had a stale guard.
@@ -47,7 +47,7 @@ impl BatchJob {
             calls: group.calls,
             batch_tag: group.batch_tag,
             unresolved_keys: Vec::new(),
-            is_history_current: false,
+            current_end: None,
             repair_count: 0,
             outdated_count: 0,
             started_at: Instant::now(),
@@ -134,7 +134,8 @@ impl BatchJob {
         let mut min_height = log_start.unwrap_or_default().previous();
         // Without a log, only the feed shows a payment of another host.
         let (mut results, mut needs_latest) = (Vec::new(), log_start.is_none());
-        let is_current = self.is_history_current && follower.is_sufficient(&lookup, min_height);
+        let is_current = (self.current_end).is_some_and(|end| follower.is_complete(&lookup, end))
+            && follower.is_sufficient(&lookup, min_height);
         for (call, attempts) in self.calls.iter().zip(&lookup.results) {
             results.push(match follower.select_result(&lookup, attempts).await {
                 Ok(None) => None,
@@ -170,8 +171,10 @@ impl BatchJob {
             false => SyncTarget::Height(min_height),
         };
         sender.client.raise_min_height(min_height);
-        follower.synchronize_history(target).await?;
-        self.is_history_current |= target == SyncTarget::ConfirmedLatest;
+        let end = follower.synchronize_history(target).await?;
+        if target == SyncTarget::ConfirmedLatest {
+            self.current_end = Some(end);
+        }
         Ok(None)
     }
 
@@ -281,8 +284,10 @@ impl BatchJob {
         }));
         let payments = Vec::from_iter(results.iter().flatten().copied());
         let accepted_guard = Some(guard).filter(|_| !payments.is_empty());
+        let insertion_guard = sender.insertions.subscribe();
         let insertion = sender.follower.access_history(move |history, _| {
             history.add_payments(&payments, accepted_guard);
+            drop(insertion_guard);
             Ok(())
         });
         // The callers do not wait for the history: the chain rejects a repetition that precedes it.

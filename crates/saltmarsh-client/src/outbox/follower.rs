@@ -22,7 +22,7 @@ use super::database::run_blocking;
 use super::error::OutboxError;
 use super::history::{History, Lookup};
 use super::payment::PaymentReceipt;
-use super::record::Progress;
+use super::scan::LogEnd;
 use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
 
 /// The number of payments in memory that causes a write to the record.
@@ -37,7 +37,7 @@ const RETENTION_CHECK_DELAY: Duration = Duration::from_secs(1);
 enum FeedSource {
     /// `confirmation_count` of them.
     Merged,
-    /// One. It skips the blocks that fewer than `confirmation_count` retain, because a faulty validator
+    /// One. It stops at the blocks that fewer than `confirmation_count` retain, because a faulty validator
     /// could be their only source and serve them slowly. The count shows whether they had payments.
     Shared,
     /// This one.
@@ -132,11 +132,6 @@ impl Follower {
         self.find_log_start().unwrap_or(Height(u64::MAX))
     }
 
-    /// Returns the last height at which the history can lack payments, or have reversed ones, or 0.
-    pub fn get_gap_end(&self, lookup: &Lookup) -> Height {
-        lookup.progress.gap_end.max(lookup.unproven_height)
-    }
-
     /// Runs `operation`, which also gets the start of the reference log, on a blocking thread.
     pub async fn access_history<T: Send + 'static>(
         &self,
@@ -171,14 +166,8 @@ impl Follower {
             .await
     }
 
-    /// Does nothing if the record no longer has `salt`.
-    async fn edit_progress(
-        &self,
-        salt: [u8; 32],
-        edit: impl Fn(&mut Progress) + Send + 'static,
-    ) -> Result<(), OutboxError> {
-        self.access_history(move |history, log_start| history.edit_record(salt, log_start, edit))
-            .await
+    pub async fn save_payments(&self) -> Result<(), OutboxError> {
+        self.access_history(History::save_payments).await
     }
 
     async fn complete_by_count(&self, end: Guard) -> Result<bool, OutboxError> {
@@ -190,10 +179,11 @@ impl Follower {
     pub fn is_sufficient(&self, lookup: &Lookup, height: Height) -> bool {
         self.has_synchronized.load(Ordering::Relaxed)
             && lookup.guard.height >= height
-            && self.get_gap_end(lookup) <= self.accepted_height
+            && lookup.get_extent().gap_end <= self.accepted_height
     }
 
-    pub async fn synchronize_history(&self, target: SyncTarget) -> Result<(), OutboxError> {
+    /// Returns a position that the history has reached. A replaced record can be below it again.
+    pub async fn synchronize_history(&self, target: SyncTarget) -> Result<Guard, OutboxError> {
         let requested_at = Instant::now();
         let mut state = self.state.lock().await;
         state.last_failure.check_since(requested_at)?;
@@ -205,52 +195,72 @@ impl Follower {
         &self,
         target: SyncTarget,
         state: &mut SyncState,
-    ) -> Result<(), OutboxError> {
+    ) -> Result<Guard, OutboxError> {
         let current = self.find_payments(Vec::new()).await?;
         match target {
-            SyncTarget::Height(height) if self.is_sufficient(&current, height) => return Ok(()),
-            SyncTarget::Repair(guard) if guard.height < state.repaired_height => return Ok(()),
+            SyncTarget::Height(height) if self.is_sufficient(&current, height) => {
+                return Ok(current.guard);
+            }
+            SyncTarget::Repair(guard) if guard.height < state.repaired_height => {
+                return Ok(current.guard);
+            }
             _ => {}
         }
         // This also follows the validator set changes, which determine the start of the log.
         self.client.get_certified_time_ms().await?;
         self.check_accepted_height().await?;
         let log_start = self.get_log_start();
-        if log_start == Height(u64::MAX) {
+        let end = if log_start == Height(u64::MAX) {
             let height = match target {
                 SyncTarget::Height(height) => height,
                 // Reading from many validators is too costly to do without need.
-                SyncTarget::Latest(_) => return Ok(()),
+                SyncTarget::Latest(_) => return Ok(current.guard),
                 _ => self.client.confirm_finalized_height().await?,
             };
             self.read_feed(height, FeedSource::Merged).await?;
+            Guard {
+                height,
+                reference_count: 0,
+            }
         } else {
             self.read_feed(log_start.previous(), FeedSource::Merged)
                 .await?;
-            let is_rejected = matches!(target, SyncTarget::Repair(_));
-            if is_rejected || !self.follow_log(target).await? {
-                let (end, last_height) = self.confirm_log_end().await?;
-                self.read_feed(last_height, FeedSource::Shared).await?;
-                if is_rejected || !self.complete_by_count(end).await? {
-                    self.repair_log(end).await?;
-                    state.repaired_height = end.height;
-                }
-            }
-        }
+            self.complete_log(target, state).await?
+        };
         self.has_synchronized.store(true, Ordering::Relaxed);
         // Only a caller needs the search of a gap, and its error.
         if matches!(target, SyncTarget::Latest(_)) {
-            return Ok(());
+            return Ok(end);
         }
         let lookup = self.find_payments(Vec::new()).await?;
         if lookup.unproven_height > self.accepted_height {
-            let gap_end = self.get_gap_end(&lookup);
+            let gap_end = lookup.get_extent().gap_end;
             return Err(OutboxError::HistoryPruned { gap_end });
         }
-        match lookup.progress.gap_end > self.accepted_height {
-            true => self.close_gap(&lookup).await,
-            false => Ok(()),
+        if lookup.progress.gap_end > self.accepted_height {
+            self.close_gap(lookup).await?;
         }
+        Ok(end)
+    }
+
+    /// Returns the end of the log that the history then reaches.
+    async fn complete_log(
+        &self,
+        target: SyncTarget,
+        state: &mut SyncState,
+    ) -> Result<Guard, OutboxError> {
+        let is_rejected = matches!(target, SyncTarget::Repair(_));
+        if !is_rejected && let Some(end) = self.follow_log(target).await? {
+            return Ok(end);
+        }
+        let end = self.confirm_log_end().await?;
+        self.read_feed(end.last_height, FeedSource::Shared).await?;
+        if !is_rejected && self.complete_by_count(end.guard).await? {
+            return Ok(end.guard);
+        }
+        let position = self.repair_log(end).await?;
+        state.repaired_height = position.height;
+        Ok(position)
     }
 
     /// A future height would also accept a later gap, which can have this outbox's own payments.
@@ -268,20 +278,23 @@ impl Follower {
         Ok(())
     }
 
-    /// Returns whether the history then has as many payments as the reference log.
-    async fn follow_log(&self, target: SyncTarget) -> Result<bool, OutboxError> {
-        let (end, last_height) = self
+    /// Returns the end of the reference log, if the history then has as many payments.
+    async fn follow_log(&self, target: SyncTarget) -> Result<Option<Guard>, OutboxError> {
+        let end = self
             .read_log_end(target == SyncTarget::ConfirmedLatest)
             .await?;
         let started_at = Instant::now();
-        while !self.complete_by_count(end).await? {
+        while !self.complete_by_count(end.guard).await? {
             if !matches!(target, SyncTarget::Latest(timeout) if started_at.elapsed() < timeout) {
-                self.read_feed(last_height, FeedSource::Shared).await?;
-                return self.complete_by_count(end).await;
+                self.read_feed(end.last_height, FeedSource::Shared).await?;
+                return Ok(self
+                    .complete_by_count(end.guard)
+                    .await?
+                    .then_some(end.guard));
             }
             tokio::time::sleep(COUNT_POLL_INTERVAL).await;
         }
-        Ok(true)
+        Ok(Some(end.guard))
     }
 
     /// Whether the client has `confirmation_count` honest endpoints, whichever validators are faulty.
@@ -292,16 +305,16 @@ impl Follower {
 
     /// Like [`Self::read_log_end`], but an overstated count is outvoted if the client has enough
     /// endpoints. Otherwise it would cause one repair after the other.
-    async fn confirm_log_end(&self) -> Result<(Guard, Height), ClientError> {
-        if !self.can_outvote_faults() {
-            return self.read_log_end(true).await;
+    async fn confirm_log_end(&self) -> Result<LogEnd, ClientError> {
+        match self.can_outvote_faults() {
+            true => self.read_confirmed_end().await,
+            false => self.read_log_end(true).await,
         }
+    }
+
+    async fn read_confirmed_end(&self) -> Result<LogEnd, ClientError> {
         let log = self.client.get_reference_log(self.signer).await?;
-        let end = Guard {
-            height: log.finalized_height,
-            reference_count: log.reference_count,
-        };
-        Ok((end, log.last_height))
+        Ok(build_log_end(&log, log.finalized_height, true))
     }
 
     fn list_own_payments(&self, entries: &[FeedEntry]) -> Vec<PaymentReceipt> {
@@ -331,8 +344,8 @@ impl Follower {
         }
     }
 
-    /// Adds the payments up to `end_height`. It skips pruned blocks, which leave a gap unless the
-    /// count covers them.
+    /// Adds the payments up to `end_height`. Pruned blocks below the log leave a gap. It stops at those of
+    /// the log, because another process would take a position above them for a complete record.
     async fn read_feed(&self, end_height: Height, source: FeedSource) -> Result<(), OutboxError> {
         let mut open_feed = None::<Feed>;
         let (started_at, mut check_delay) = (Instant::now(), RETENTION_CHECK_DELAY);
@@ -343,31 +356,28 @@ impl Follower {
             if start_height >= end_height {
                 return Ok(());
             }
-            let (entries, next_height) = if source == FeedSource::Shared
-                && started_at.elapsed() > check_delay
-            {
-                let shared_start = self.find_shared_start().await;
+            let is_counted = start_height.next() >= self.get_log_start();
+            if source == FeedSource::Shared && is_counted && started_at.elapsed() > check_delay {
+                if self.find_shared_start().await > start_height.next() {
+                    return Ok(());
+                }
                 check_delay = 2 * started_at.elapsed();
-                match start_height.next() >= self.get_log_start() {
-                    true => (Vec::new(), shared_start),
-                    false => continue,
-                }
-            } else {
-                open_feed.take_if(|feed| feed.cursor().height != start_height.next());
-                let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
-                match feed.next_page(false).await {
-                    Ok(entries) => (entries, feed.cursor().height),
-                    Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                        let next_height = skip_pruned_blocks(feed, error).await?;
-                        if start_height.next() < self.get_log_start() {
-                            let gap_end = next_height.min(self.get_log_start()).previous();
-                            self.record_gap(&lookup, gap_end.min(end_height)).await?;
-                            continue;
-                        }
-                        (Vec::new(), next_height)
+            }
+            open_feed.take_if(|feed| feed.cursor().height != start_height.next());
+            let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
+            let (entries, next_height) = match feed.next_page(false).await {
+                Ok(entries) => (entries, feed.cursor().height),
+                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                    let next_height = skip_pruned_blocks(feed, error).await?;
+                    if start_height.next() >= self.get_log_start() {
+                        return Ok(());
                     }
-                    Err(error) => return Err(error.into()),
+                    let gap_end = next_height.min(self.get_log_start()).previous();
+                    self.record_gap(start_height, gap_end.min(end_height))
+                        .await?;
+                    continue;
                 }
+                Err(error) => return Err(error.into()),
             };
             let payments = self.list_own_payments(&entries);
             self.access_history(move |history, log_start| {
@@ -387,22 +397,23 @@ impl Follower {
         starts.next_back().map_or(Height(0), |&(height, _)| height)
     }
 
-    /// Skips the pruned blocks above the position of `lookup` and up to `gap_end`, which no count covers.
-    async fn record_gap(&self, lookup: &Lookup, gap_end: Height) -> Result<(), OutboxError> {
-        let start_height = lookup.guard.height;
-        self.edit_progress(lookup.salt, move |progress| {
-            if progress.position.height == start_height {
-                progress.gap_start.get_or_insert(progress.position);
-                progress.gap_end = gap_end;
-                progress.position.height = gap_end;
-                progress.confirmed = progress.position;
-            }
+    /// Skips the pruned blocks above `start_height` and up to `gap_end`, which no count covers.
+    async fn record_gap(&self, start_height: Height, gap_end: Height) -> Result<(), OutboxError> {
+        self.access_history(move |history, log_start| {
+            history.edit_progress(start_height, log_start, |progress, _| {
+                if progress.position.height == start_height {
+                    progress.gap_start.get_or_insert(progress.position);
+                    progress.gap_end = gap_end;
+                    progress.position.height = gap_end;
+                    progress.confirmed = progress.position;
+                }
+            })
         })
         .await
     }
 
-    /// Returns the longest stated end of the log at a verified height, and the height of its last entry.
-    async fn read_log_end(&self, should_confirm: bool) -> Result<(Guard, Height), ClientError> {
+    /// Returns the longest stated end of the log at a verified height.
+    async fn read_log_end(&self, should_confirm: bool) -> Result<LogEnd, ClientError> {
         let (client, min_height) = (&self.client, self.client.get_read_height());
         let request = Request::new(
             paths::REFERENCE_LOG,
@@ -417,13 +428,7 @@ impl Follower {
                 .min(client.min_height())
                 .max(log.last_height);
             client.accept_height(height, min_height, &response).await?;
-            Ok((
-                Guard {
-                    height,
-                    reference_count: log.reference_count,
-                },
-                log.last_height,
-            ))
+            Ok(build_log_end(&log, height, false))
         };
         let policy = build_policy(should_confirm);
         let ends = client
@@ -431,8 +436,19 @@ impl Follower {
             .await?;
         Ok(ends
             .into_iter()
-            .max_by_key(|(end, _)| end.reference_count)
+            .max_by_key(|end| end.guard.reference_count)
             .unwrap_or_default())
+    }
+}
+
+fn build_log_end(log: &ReferenceLogResponse, height: Height, is_confirmed: bool) -> LogEnd {
+    LogEnd {
+        guard: Guard {
+            height,
+            reference_count: log.reference_count,
+        },
+        last_height: log.last_height,
+        is_confirmed,
     }
 }
 

@@ -11,7 +11,6 @@ mod tests;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::Bound::{Excluded, Included};
-use std::ops::RangeInclusive;
 use std::path::Path;
 
 use foldhash::HashMap;
@@ -23,6 +22,7 @@ use super::error::OutboxError;
 use super::imports::ImportDirectory;
 use super::payment::PaymentReceipt;
 use super::record::{GapScan, Metadata, Progress, Record, Rollback, Snapshot};
+use super::scan::Inventory;
 use crate::reference::find_former_reference;
 
 /// Of a file in the [`ImportDirectory`] with final payments.
@@ -39,6 +39,38 @@ pub(super) struct Lookup {
     pub unproven_height: Height,
     /// See [`Snapshot::salt`].
     pub salt: [u8; 32],
+}
+
+/// How much of the chain a read of the history has searched.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    pub guard: Guard,
+    /// The last height at which the history can lack payments, or have reversed ones, or 0.
+    pub gap_end: Height,
+}
+
+impl Extent {
+    /// Whether it has the height of `end`, and no fewer payments.
+    pub fn reaches(&self, end: Guard) -> bool {
+        self.guard.height >= end.height && self.guard.reference_count >= end.reference_count
+    }
+
+    /// Fails if its gap is longer than that of `expected`, which the caller relies on.
+    pub fn check_gap(&self, expected: Self) -> Result<(), OutboxError> {
+        match self.gap_end {
+            gap_end if gap_end > expected.gap_end => Err(OutboxError::HistoryPruned { gap_end }),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Lookup {
+    pub fn get_extent(&self) -> Extent {
+        Extent {
+            guard: self.guard,
+            gap_end: self.progress.gap_end.max(self.unproven_height),
+        }
+    }
 }
 
 /// Its methods block. `log_start` is the first height with protocol version 3, or the maximum.
@@ -197,24 +229,14 @@ impl History {
         Ok(added_count > 0)
     }
 
-    /// Replaces the scan of `validator`. Does nothing if the record was created again after the scan
-    /// began, and so has another `salt`.
+    /// See [`Record::store_gap_scan`].
     pub fn store_gap_scan(
         &self,
         validator: ValidatorId,
         scan: Option<GapScan>,
         salt: [u8; 32],
     ) -> Result<(), OutboxError> {
-        self.writer.lock().edit_root(
-            salt,
-            |_| None,
-            |_, metadata, _| {
-                let scans = &mut metadata.gap_scans;
-                scans.retain(|other| other.validator != validator);
-                scans.extend(scan);
-            },
-        )?;
-        Ok(())
+        self.writer.lock().store_gap_scan(validator, scan, salt)
     }
 
     /// Notes that every payment above `start_height` and up to `end_height` has been added.
@@ -229,15 +251,23 @@ impl History {
     /// many payments.
     pub fn complete_by_count(&self, end: Guard, log_start: Height) -> Result<bool, OutboxError> {
         let mut view = self.view.lock();
-        let stored = view.read_record(&[])?.progress.position;
+        let progress = view.read_record(&[])?.progress;
+        let stored = progress.position;
         // No count covers the payments below `log_start`.
-        let is_complete = view.complete_height.next() >= log_start
-            && match stored.height > end.height {
-                true => stored.reference_count >= end.reference_count,
-                false => {
-                    advance_position(stored, end.height, log_start, &view.get_block_sizes()) == end
-                }
-            };
+        if view.complete_height.next() < log_start {
+            return Ok(false);
+        }
+        if progress.confirmed.height > end.height {
+            return Ok(progress.confirmed.reference_count >= end.reference_count);
+        }
+        if stored.height > end.height {
+            // Another process has moved the position. Its later payments must not offset an omitted one.
+            drop(view);
+            let count = self.writer.lock().count_payments_until(end.height)?;
+            return Ok(count >= Some(end.reference_count));
+        }
+        let is_complete =
+            advance_position(stored, end.height, log_start, &view.get_block_sizes()) == end;
         if is_complete {
             view.complete_height = view.complete_height.max(end.height);
         }
@@ -294,38 +324,34 @@ impl History {
         Ok(())
     }
 
-    /// Writes to the record directly, if it still has `salt`. The history then continues at the
-    /// record's position.
-    pub fn edit_record(
-        &self,
-        salt: [u8; 32],
-        log_start: Height,
-        edit_progress: impl Fn(&mut Progress),
-    ) -> Result<(), OutboxError> {
-        let edit_progress = |progress: &mut Progress, _| edit_progress(progress);
-        self.recount_payments(salt, log_start, |_| None, edit_progress)
-            .map(drop)
+    /// Writes every payment in memory to the record. Those above the complete range were acknowledged,
+    /// and the feed may not have them later.
+    pub fn save_payments(&self, log_start: Height) -> Result<(), OutboxError> {
+        self.flush_payments(0, log_start)?;
+        let payments = Vec::from_iter(self.view.lock().results.values().flatten().copied());
+        self.store_payments(&payments).map(drop)
     }
 
-    /// Like [`Self::edit_record`]. `edit_progress` also gets the number of payments at `get_heights`, which
-    /// is the result.
-    pub fn recount_payments(
+    /// Runs `edit` in one transaction with the listing of the payments above `start_height`. The history
+    /// then continues at the record's position.
+    pub fn edit_progress<T>(
         &self,
-        salt: [u8; 32],
+        start_height: Height,
         log_start: Height,
-        get_heights: impl Fn(&Progress) -> Option<RangeInclusive<Height>>,
-        edit_progress: impl Fn(&mut Progress, u64),
-    ) -> Result<u64, OutboxError> {
-        self.flush_payments(0, log_start)?;
-        // The feed may no longer have the acknowledged payments above the complete range.
-        let payments = Vec::from_iter(self.view.lock().results.values().flatten().copied());
-        self.store_payments(&payments)?;
+        edit: impl Fn(&mut Progress, &Inventory) -> T,
+    ) -> Result<T, OutboxError> {
+        self.save_payments(log_start)?;
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        let count = writer.edit_root(salt, get_heights, |progress, metadata, count| {
+        let result = writer.edit_root(start_height, |progress, metadata, cursors| {
             metadata.add_anchors(&anchors);
-            edit_progress(progress, count);
+            let inventory = Inventory {
+                cursors,
+                imports: self.list_import_cursors(start_height)?,
+                log_start,
+            };
+            Ok(edit(progress, &inventory))
         })?;
-        self.reset_view().map(|()| count)
+        self.reset_view().and(result)
     }
 
     fn reset_view(&self) -> Result<(), OutboxError> {

@@ -21,6 +21,7 @@ mod options;
 mod payment;
 mod pending;
 mod record;
+mod scan;
 mod sender;
 mod tasks;
 
@@ -31,14 +32,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use saltmarsh_types::{BatchId, Height, Reference};
+use saltmarsh_types::{BatchId, Guard, Height, Reference};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
 use database::run_blocking;
 pub use error::{OutboxError, PaymentResult};
 use follower::{Follower, SyncTarget};
-use history::History;
+use history::{Extent, History};
 use imports::ImportDirectory;
 use legacy::Legacy;
 pub use legacy::{
@@ -69,6 +70,20 @@ pub struct RecordStatus {
     pub timestamp_ms: u64,
     /// The last height of the accepted gap, up to which the record can lack payments.
     pub gap_end: Option<Height>,
+    /// The length of the reference log at `height`.
+    reference_count: u64,
+}
+
+impl RecordStatus {
+    fn get_extent(&self) -> Extent {
+        Extent {
+            guard: Guard {
+                height: self.height,
+                reference_count: self.reference_count,
+            },
+            gap_end: self.gap_end.unwrap_or_default(),
+        }
+    }
 }
 
 /// Clones share one outbox, which stops when the last one is dropped.
@@ -142,6 +157,7 @@ impl Outbox {
             legacy,
             pending: PendingSet::new(group_sender),
             executed_height: watch::Sender::new(Height(0)),
+            insertions: watch::Sender::new(()),
             has_panicked: watch::Sender::new(false),
         });
         let tasks = tasks::spawn_tasks(&sender, groups);
@@ -227,22 +243,16 @@ impl Outbox {
     /// Adds the payments up to the latest height of several validators to the record.
     pub async fn update_record(&self) -> Result<RecordStatus, OutboxError> {
         let follower = self.follower();
-        let lookup = loop {
-            let salt = follower.find_payments(Vec::new()).await?.salt;
-            follower
-                .synchronize_history(SyncTarget::ConfirmedLatest)
-                .await?;
-            let lookup = follower.find_payments(Vec::new()).await?;
-            // The position of a record that was replaced meanwhile can be any lower height.
-            if lookup.salt == salt {
-                break lookup;
-            }
-        };
+        let end = follower
+            .synchronize_history(SyncTarget::ConfirmedLatest)
+            .await?;
+        let lookup = follower.find_complete_payments(&[], end).await?;
         let (_, timestamp_ms) = self.0.sender.client.shared.finality.get_latest_block();
         Ok(RecordStatus {
-            height: lookup.guard.height,
+            height: end.height,
             timestamp_ms,
-            gap_end: Some(follower.get_gap_end(&lookup)).filter(|&height| height > Height(0)),
+            gap_end: Some(lookup.get_extent().gap_end).filter(|&height| height > Height(0)),
+            reference_count: end.reference_count,
         })
     }
 
@@ -258,11 +268,11 @@ impl Outbox {
         &self,
         references: &[Reference],
     ) -> Result<Vec<Option<PaymentReceipt>>, OutboxError> {
-        let (follower, height) = (self.follower(), self.update_record().await?.height);
+        let (follower, extent) = (self.follower(), self.update_record().await?.get_extent());
         let mut results = Vec::with_capacity(references.len());
         // Short lookups let the batches' own lookups interleave.
         for chunk in references.chunks(PAYMENTS_PER_BATCH) {
-            let lookup = follower.find_complete_payments(chunk, height).await?;
+            let lookup = follower.find_complete_payments(chunk, extent.guard).await?;
             for attempts in &lookup.results {
                 results.push(follower.select_result(&lookup, attempts).await?);
             }
@@ -280,8 +290,9 @@ impl Outbox {
         let (follower, mut results) = (self.follower(), Vec::with_capacity(references.len()));
         for chunk in references.chunks(PAYMENTS_PER_BATCH) {
             let mut lookup = follower
-                .find_complete_payments(chunk, status.height)
+                .find_complete_payments(chunk, status.get_extent().guard)
                 .await?;
+            lookup.get_extent().check_gap(status.get_extent())?;
             for mut attempts in std::mem::take(&mut lookup.results) {
                 follower.prove_settlements(&lookup, &attempts).await?;
                 attempts.sort_by_key(|found| found.receipt.cursor);
@@ -297,7 +308,9 @@ impl Outbox {
         &self,
         status: &RecordStatus,
     ) -> Result<Vec<PaymentReceipt>, OutboxError> {
-        self.follower().list_registrations(status.height).await
+        self.follower()
+            .list_registrations(status.get_extent())
+            .await
     }
 
     /// Returns for each of `queries` the latest settled payment from `min_timestamp_ms` for which
@@ -311,7 +324,7 @@ impl Outbox {
         is_match: impl Fn(&PaymentReceipt) -> bool + Send + 'static,
     ) -> Result<HashMap<ContentQuery, PaymentReceipt>, OutboxError> {
         self.follower()
-            .find_equal_payments(status.height, queries, min_timestamp_ms, is_match)
+            .find_equal_payments(status.get_extent(), queries, min_timestamp_ms, is_match)
             .await
     }
 
@@ -319,6 +332,9 @@ impl Outbox {
     /// reads no feed, so `false` does not mean that the reference is unpaid.
     pub async fn has_recorded_payment(&self, reference: Reference) -> Result<bool, OutboxError> {
         let lookup = self.follower().find_payments(vec![reference]).await?;
+        self.follower()
+            .prove_settlements(&lookup, &lookup.results[0])
+            .await?;
         Ok(lookup.results[0].iter().any(PaymentReceipt::is_settled))
     }
 
@@ -328,12 +344,14 @@ impl Outbox {
         &self,
         is_match: impl Fn(&PaymentReceipt) -> bool + Send + 'static,
     ) -> Result<(Vec<PaymentReceipt>, Height), OutboxError> {
-        let height = self.update_record().await?.height;
+        let (follower, status) = (self.follower(), self.update_record().await?);
         let is_match = move |found: &PaymentReceipt| found.is_settled() && is_match(found);
-        Ok((
-            self.follower().list_payments(height, is_match).await?,
-            height,
-        ))
+        let payments = follower
+            .list_payments(status.get_extent(), is_match)
+            .await?;
+        let lookup = follower.find_payments(Vec::new()).await?;
+        follower.prove_settlements(&lookup, &payments).await?;
+        Ok((payments, status.height))
     }
 
     /// Adds final transfers that were signed without their reference. The chain does not know
@@ -365,11 +383,12 @@ impl Outbox {
         if *sender.has_panicked.borrow() {
             return Ok(());
         }
+        sender.insertions.closed().await;
         let height = *sender.executed_height.borrow();
         if height > Height(0) {
             let synchronization = follower.synchronize_history(SyncTarget::Height(height));
             let _ = tokio::time::timeout(CLOSE_SYNC_TIMEOUT, synchronization).await;
         }
-        follower.flush_payments(0).await
+        follower.save_payments().await
     }
 }

@@ -15,10 +15,11 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use rusqlite::{Connection, TransactionBehavior};
+use saltmarsh_api::Cursor;
 use saltmarsh_crypto::{generate_seed, hash_parts};
 use saltmarsh_types::{
     Decode, DecodeError, Encode, Guard, Height, NetworkId, ParticipantId, Reader, Reference,
-    impl_struct_codec,
+    ValidatorId, impl_struct_codec,
 };
 
 use super::database::Database;
@@ -64,6 +65,14 @@ impl_struct_codec!(Progress {
     gap_start,
     gap_end
 });
+
+impl Progress {
+    /// Whether the count of `confirmed` includes the gap's payments. Earlier releases record a gap
+    /// without moving `confirmed`.
+    pub fn is_gap_counted(&self) -> bool {
+        self.confirmed.height >= self.gap_end
+    }
+}
 
 /// The network and the signer whose payments a record has.
 pub(super) type Owner = (NetworkId, ParticipantId);
@@ -114,32 +123,32 @@ impl Record {
         )
     }
 
-    /// Shows the payments that can improve its matches to `search`. Returns the record's position.
-    pub fn search_contents(&mut self, search: &mut ContentSearch) -> Result<Guard, OutboxError> {
+    /// Shows the payments that can improve its matches to `search`. Returns the record's progress.
+    pub fn search_contents(&mut self, search: &mut ContentSearch) -> Result<Progress, OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
             root.contents
                 .search_payments(connection, root.payment_count, search)?;
-            Ok(root.progress.position)
+            Ok(root.progress)
         })
     }
 
-    /// Also returns the record's position.
-    pub fn list_registrations(&mut self) -> Result<(Vec<PaymentReceipt>, Guard), OutboxError> {
+    /// Also returns the record's progress.
+    pub fn list_registrations(&mut self) -> Result<(Vec<PaymentReceipt>, Progress), OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
             let registrations = root
                 .contents
                 .list_registrations(connection, root.payment_count)?;
-            Ok((registrations, root.progress.position))
+            Ok((registrations, root.progress))
         })
     }
 
-    /// Returns the payments for which `is_match` holds, and the record's position. It skips most of
+    /// Returns the payments for which `is_match` holds, and the record's progress. It skips most of
     /// those below `min_height`.
     pub fn list_payments(
         &mut self,
         min_height: Height,
         is_match: impl Fn(&PaymentReceipt) -> bool,
-    ) -> Result<(Vec<PaymentReceipt>, Guard), OutboxError> {
+    ) -> Result<(Vec<PaymentReceipt>, Progress), OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
             let mut payments = Vec::new();
             root.contents.visit_payments(
@@ -150,7 +159,7 @@ impl Record {
                     payments.extend(Some(payment).filter(&is_match));
                 },
             )?;
-            Ok((payments, root.progress.position))
+            Ok((payments, root.progress))
         })
     }
 
@@ -173,24 +182,47 @@ impl Record {
         )
     }
 
-    /// Counts the payments at `get_heights`, and passes the count to `edit_root`, atomically. It edits
-    /// nothing if the record was created again, and so no longer has `salt`.
-    pub fn edit_root(
+    /// Returns the position's count without the stored payments above `height`, or `None` if the
+    /// position is below `height`.
+    pub fn count_payments_until(&mut self, height: Height) -> Result<Option<u64>, OutboxError> {
+        self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
+            let position = root.progress.position;
+            let later = root.list_cursors(connection, &(height.next()..=position.height))?;
+            let count = position.reference_count.saturating_sub(later.len() as u64);
+            Ok((position.height >= height).then_some(count))
+        })
+    }
+
+    /// Passes the cursors of the payments above `start_height` to `edit_root`, atomically.
+    pub fn edit_root<T>(
         &mut self,
-        salt: [u8; 32],
-        get_heights: impl Fn(&Progress) -> Option<RangeInclusive<Height>>,
-        edit_root: impl Fn(&mut Progress, &mut Metadata, u64),
-    ) -> Result<u64, OutboxError> {
+        start_height: Height,
+        edit_root: impl Fn(&mut Progress, &mut Metadata, Vec<Cursor>) -> T,
+    ) -> Result<T, OutboxError> {
         self.run_transaction(TransactionBehavior::Immediate, |connection, root, _| {
-            let count = match get_heights(&root.progress) {
-                Some(heights) => root.count_payments(connection, &heights)?,
-                None => 0,
-            };
-            if root.salt == salt {
-                edit_root(&mut root.progress, &mut root.metadata, count);
-                root.write_rows(connection)?;
+            let cursors =
+                root.list_cursors(connection, &(start_height.next()..=Height(u64::MAX)))?;
+            let result = edit_root(&mut root.progress, &mut root.metadata, cursors);
+            root.write_rows(connection).map(|()| result)
+        })
+    }
+
+    /// Replaces the scan of `validator`. Does nothing if the record was created again after the scan
+    /// began, and so has another `salt`.
+    pub fn store_gap_scan(
+        &mut self,
+        validator: ValidatorId,
+        scan: Option<GapScan>,
+        salt: [u8; 32],
+    ) -> Result<(), OutboxError> {
+        self.run_transaction(TransactionBehavior::Immediate, |connection, root, _| {
+            if root.salt != salt {
+                return Ok(());
             }
-            Ok(count)
+            let scans = &mut root.metadata.gap_scans;
+            scans.retain(|other| other.validator != validator);
+            scans.extend(scan);
+            root.write_rows(connection)
         })
     }
 
@@ -303,12 +335,12 @@ impl Root {
         write_row(connection, sql, METADATA_ROW_ID, &self.metadata)
     }
 
-    /// An import can store a transfer under several references, so this counts their cursors.
-    fn count_payments(
+    /// An import can store a transfer under several references, but each cursor is listed once.
+    fn list_cursors(
         &self,
         connection: &Connection,
         heights: &RangeInclusive<Height>,
-    ) -> Result<u64> {
+    ) -> Result<Vec<Cursor>> {
         let mut cursors = Vec::new();
         self.contents.visit_payments(
             connection,
@@ -322,7 +354,7 @@ impl Root {
         )?;
         cursors.sort_unstable();
         cursors.dedup();
-        Ok(cursors.len() as u64)
+        Ok(cursors)
     }
 
     fn compute_fingerprint(&self, reference: &Reference) -> u64 {

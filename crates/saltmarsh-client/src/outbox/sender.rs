@@ -23,6 +23,8 @@ pub(super) struct Sender {
     pub pending: PendingSet,
     /// The height of the last batch that this outbox has executed.
     pub executed_height: watch::Sender<Height>,
+    /// It has a receiver for each batch whose reported results are not yet in the history.
+    pub insertions: watch::Sender<()>,
     /// Whether a task has panicked, which can leave the history in memory inconsistent.
     pub has_panicked: watch::Sender<bool>,
 }

@@ -2,27 +2,38 @@
 
 use std::collections::HashMap;
 
-use saltmarsh_types::{Height, Reference};
+use saltmarsh_types::{Guard, Height, Reference};
 
 use super::{Follower, SyncTarget};
 use crate::outbox::error::OutboxError;
-use crate::outbox::history::{History, Lookup};
+use crate::outbox::history::{Extent, History, Lookup};
 use crate::outbox::payment::{ContentQuery, PaymentReceipt};
 use crate::outbox::record::ContentSearch;
 
 impl Follower {
-    /// Like [`Self::find_payments`], but the lookup has searched every block up to `height`.
+    /// Whether `lookup` has searched every payment up to `end`, except those of an accepted gap.
+    pub fn is_complete(&self, lookup: &Lookup, end: Guard) -> bool {
+        self.is_sufficient(lookup, end.height) && lookup.get_extent().reaches(end)
+    }
+
+    /// Like [`Self::find_payments`], but the lookup is complete up to `end`.
     pub async fn find_complete_payments(
         &self,
         references: &[Reference],
-        height: Height,
+        end: Guard,
     ) -> Result<Lookup, OutboxError> {
         loop {
             let lookup = self.find_payments(references.to_vec()).await?;
-            if self.is_sufficient(&lookup, height) {
+            if self.is_complete(&lookup, end) {
                 return Ok(lookup);
             }
-            self.synchronize_history(SyncTarget::Height(height)).await?;
+            self.client.raise_min_height(end.height);
+            let reached = self
+                .synchronize_history(SyncTarget::ConfirmedLatest)
+                .await?;
+            if reached.reference_count < end.reference_count {
+                return Err(OutboxError::IncompleteFeed);
+            }
         }
     }
 
@@ -35,7 +46,7 @@ impl Follower {
         self.prove_settlements(lookup, attempts).await?;
         match PaymentReceipt::select_result(attempts.iter().copied()) {
             // The gap can have a retry.
-            Some(found) if !found.is_settled() && found.height() <= self.get_gap_end(lookup) => {
+            Some(found) if !found.is_settled() && found.height() <= lookup.get_extent().gap_end => {
                 let height = found.height();
                 Err(OutboxError::UncertainResult { height })
             }
@@ -43,58 +54,60 @@ impl Follower {
         }
     }
 
-    /// Repeats `query` until it has seen every payment up to `height`. It edits `state`, and returns the
-    /// height up to which it has seen them. That is lower if the record was replaced meanwhile.
+    /// Repeats `query`, which edits `state`, until it has seen every payment of `expected`.
     async fn run_query<T: Send + 'static>(
         &self,
-        height: Height,
+        expected: Extent,
         mut state: T,
-        query: fn(&History, &mut T) -> Result<Height, OutboxError>,
+        query: fn(&History, Height, &mut T) -> Result<Extent, OutboxError>,
     ) -> Result<T, OutboxError> {
         loop {
-            self.find_complete_payments(&[], height).await?;
+            self.find_complete_payments(&[], expected.guard).await?;
             self.prove_history().await?;
-            let attempt =
-                self.access_history(move |history, _| Ok((query(history, &mut state)?, state)));
-            let complete_height;
-            (complete_height, state) = attempt.await?;
-            if complete_height >= height {
-                return Ok(state);
+            let attempt = self.access_history(move |history, log_start| {
+                Ok((query(history, log_start, &mut state)?, state))
+            });
+            let extent;
+            (extent, state) = attempt.await?;
+            if extent.reaches(expected.guard) {
+                return extent.check_gap(expected).map(|()| state);
             }
         }
     }
 
-    /// Returns the latest match of each of `queries`. The search covers every block up to `height`.
+    /// Returns the latest match of each of `queries`. The search covers every payment of `expected`.
     pub async fn find_equal_payments(
         &self,
-        height: Height,
+        expected: Extent,
         queries: Vec<ContentQuery>,
         min_timestamp_ms: u64,
         is_match: impl Fn(&PaymentReceipt) -> bool + Send + 'static,
     ) -> Result<HashMap<ContentQuery, PaymentReceipt>, OutboxError> {
         let search = ContentSearch::new(queries, min_timestamp_ms, is_match);
-        let search = self.run_query(height, search, History::search_contents);
+        let search = self.run_query(expected, search, History::search_contents);
         Ok(search.await?.matches)
     }
 
     pub async fn list_registrations(
         &self,
-        height: Height,
+        expected: Extent,
     ) -> Result<Vec<PaymentReceipt>, OutboxError> {
-        self.run_query(height, Vec::new(), History::list_registrations)
+        self.run_query(expected, Vec::new(), History::list_registrations)
             .await
     }
 
     /// Returns the payments for which `is_match` holds, from a scan of the whole record.
     pub async fn list_payments<F: Fn(&PaymentReceipt) -> bool + Send + 'static>(
         &self,
-        height: Height,
+        expected: Extent,
         is_match: F,
     ) -> Result<Vec<PaymentReceipt>, OutboxError> {
         let listing = self.run_query(
-            height,
+            expected,
             (is_match, Vec::new()),
-            |history, (is_match, payments)| history.list_payments(Height(0), &*is_match, payments),
+            |history, log_start, (is_match, payments)| {
+                history.list_payments(log_start, Height(0), &*is_match, payments)
+            },
         );
         Ok(listing.await?.1)
     }

@@ -3,8 +3,7 @@
 //! A read reports `history_pruned` once enough validators have, although another one may have the
 //! blocks in an archive. So an outbox that has not accepted a gap asks each validator for them.
 
-use std::cell::RefCell;
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -16,7 +15,9 @@ use super::{FeedSource, Follower, skip_pruned_blocks};
 use crate::ClientError;
 use crate::outbox::error::OutboxError;
 use crate::outbox::history::Lookup;
-use crate::outbox::record::{GapScan, Progress};
+use crate::outbox::payment::PaymentReceipt;
+use crate::outbox::record::GapScan;
+use crate::outbox::scan::{LogEnd, Repair, Scan};
 
 /// Whether a running validator can fail with `cause`, and supply its blocks later.
 fn is_temporary(cause: &ClientError) -> bool {
@@ -24,15 +25,6 @@ fn is_temporary(cause: &ClientError) -> bool {
         ClientError::Timeout { last_error, .. } => last_error.as_deref().is_none_or(is_temporary),
         ClientError::Api { .. } => !cause.is_definitive() && !cause.is_bad_gateway(),
         _ => false,
-    }
-}
-
-/// Returns the guard whose count shows whether the gap's payments are stored. Above `confirmed`, a repair
-/// stores omitted payments before `position` counts them, and each would offset a missing one.
-fn select_count_end(progress: &Progress) -> Guard {
-    match progress.confirmed.height >= progress.gap_end {
-        true => progress.confirmed,
-        false => progress.position,
     }
 }
 
@@ -45,171 +37,107 @@ struct HolderScan {
 }
 
 impl Follower {
-    /// Reads the unconfirmed part of the log again, up to its `end`.
-    pub(super) async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
-        let mut lookup = self.find_payments(Vec::new()).await?;
+    /// Reads the unconfirmed part of the log again, up to its `end`. Returns the position that it reaches.
+    pub(super) async fn repair_log(&self, mut end: LogEnd) -> Result<Guard, OutboxError> {
         loop {
-            self.repair_range(&lookup, end).await?;
-            // Any flush can change `confirmed`, in which case `repair_range` may have recorded no gap.
-            let current = self.find_payments(Vec::new()).await?;
-            if current.salt != lookup.salt
-                || current.progress.confirmed == lookup.progress.confirmed
-            {
-                return Ok(());
-            }
-            lookup = current;
-        }
-    }
-
-    /// Edits the record's progress only while it has the salt and the confirmed position of `lookup`.
-    async fn repair_range(&self, lookup: &Lookup, end: Guard) -> Result<(), OutboxError> {
-        let (start, gap_end) = (lookup.progress.confirmed, lookup.progress.gap_end);
-        if start.height >= end.height {
-            return Ok(());
-        }
-        let pruned_height = self
-            .scan_blocks(start.height.max(gap_end), end.height)
-            .await?;
-        // A gap above `start` has an unknown number of payments.
-        if start.height >= gap_end {
-            let move_position = move |progress: &mut Progress, count| {
-                // Another outbox can have recorded a gap since `lookup`.
-                if progress.confirmed == start && start.height >= progress.gap_end {
-                    progress.position = Guard {
-                        height: end.height,
-                        reference_count: start.reference_count + count,
-                    };
-                }
-            };
-            let get_heights = move |_: &Progress| start.height.next()..=end.height;
-            let count = self
-                .recount_payments(lookup, pruned_height.is_some(), get_heights, move_position)
+            // The record can have been replaced since the caller has read these blocks.
+            self.read_feed(self.get_log_start().previous(), FeedSource::Merged)
                 .await?;
-            if pruned_height.is_none() || start.reference_count + count >= end.reference_count {
-                return Ok(());
-            }
-        }
-        // One validator's count must not cause a gap.
-        let log = self.client.get_reference_log(self.signer).await?;
-        if log.reference_count < end.reference_count {
-            return Err(OutboxError::IncompleteFeed);
-        }
-        let gap_end = gap_end.max(pruned_height.unwrap_or_default().min(log.last_height));
-        self.edit_progress(lookup.salt, move |progress| {
-            if progress.confirmed == start {
-                progress.gap_start.get_or_insert(start);
-                progress.gap_end = gap_end.max(progress.gap_end);
-                progress.position = end;
-            }
-        })
-        .await
-    }
-
-    /// Counts the log's entries at `get_heights` that the history has, and passes the count to `edit`,
-    /// in one transaction.
-    ///
-    /// An imported transfer may have had no reference, and so no entry in the log. If `has_pruned_blocks`,
-    /// it could offset a missing payment, so no import counts.
-    async fn recount_payments(
-        &self,
-        lookup: &Lookup,
-        has_pruned_blocks: bool,
-        get_heights: impl Fn(&Progress) -> RangeInclusive<Height> + Send + 'static,
-        edit: impl Fn(&mut Progress, u64) + Send + 'static,
-    ) -> Result<u64, OutboxError> {
-        let salt = lookup.salt;
-        self.access_history(move |history, log_start| {
-            let get_log_heights = |progress: &Progress| {
-                let heights = get_heights(progress);
-                log_start.max(*heights.start())..=*heights.end()
-            };
-            let result = RefCell::new(Ok(0));
-            let edit = |progress: &mut Progress, count: u64| {
-                let import_count = match has_pruned_blocks {
-                    true => history.count_imports(&get_log_heights(progress)),
-                    false => Ok(0),
-                };
-                let count = import_count.map(|import_count| count.saturating_sub(import_count));
-                if let Ok(count) = count {
-                    edit(progress, count);
+            self.flush_payments(0).await?;
+            let progress = self.find_payments(Vec::new()).await?.progress;
+            let start_height = progress.confirmed.height;
+            let scan = self.scan_blocks(start_height, progress.gap_end, end.guard.height);
+            let scan = scan.await?;
+            let repair = self.access_history(move |history, log_start| {
+                history.edit_progress(start_height, log_start, |progress, inventory| {
+                    scan.repair_progress(progress, inventory, end)
+                })
+            });
+            match repair.await? {
+                Repair::Finished(position)
+                    if end.is_confirmed && position.reference_count < end.guard.reference_count =>
+                {
+                    return Err(OutboxError::IncompleteFeed);
                 }
-                *result.borrow_mut() = count;
-            };
-            history.recount_payments(
-                salt,
-                log_start,
-                |progress| Some(get_log_heights(progress)),
-                edit,
-            )?;
-            result.into_inner()
-        })
-        .await
+                Repair::Finished(position) => return Ok(position),
+                Repair::Outdated => {}
+                Repair::Unconfirmed => end = self.read_confirmed_end().await?,
+            }
+        }
     }
 
-    /// Stores those of `entries` up to `end_height` that the history lacks. Returns whether there are any.
-    async fn store_entries(
+    fn list_payments_until(
         &self,
         entries: &[FeedEntry],
         end_height: Height,
-    ) -> Result<bool, OutboxError> {
+    ) -> Vec<PaymentReceipt> {
         let mut payments = self.list_own_payments(entries);
         payments.retain(|payment| payment.height() <= end_height);
+        payments
+    }
+
+    /// Returns whether the record lacked any of `payments`.
+    async fn store_payments(&self, payments: Vec<PaymentReceipt>) -> Result<bool, OutboxError> {
         self.access_history(move |history, _| history.store_payments(&payments))
             .await
     }
 
     /// Stores the payments above `start_height` and up to `end_height` that `confirmation_count`
-    /// validators retain. Returns the last height that it skipped as pruned.
+    /// validators retain. It skips the blocks up to `pruned_height` without asking for them.
     async fn scan_blocks(
         &self,
         start_height: Height,
+        pruned_height: Height,
         end_height: Height,
-    ) -> Result<Option<Height>, OutboxError> {
-        let (mut feed, mut pruned_height) =
-            (self.open_feed(start_height, FeedSource::Merged), None);
+    ) -> Result<Scan, OutboxError> {
+        let mut feed = self.open_feed(start_height.max(pruned_height), FeedSource::Merged);
+        let mut scan = Scan {
+            start_height,
+            end_height,
+            cursors: Vec::new(),
+            pruned_height,
+        };
         while feed.cursor().height <= end_height {
             match feed.next_page(false).await {
-                Ok(entries) => _ = self.store_entries(&entries, end_height).await?,
+                Ok(entries) => {
+                    let payments = self.list_payments_until(&entries, end_height);
+                    (scan.cursors).extend(payments.iter().map(|found| found.receipt.cursor));
+                    self.store_payments(payments).await?;
+                }
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     let next_height = skip_pruned_blocks(&mut feed, error).await?;
-                    pruned_height = Some(next_height.previous().min(end_height));
+                    scan.pruned_height = next_height.previous().min(end_height);
                 }
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(pruned_height)
+        Ok(scan)
     }
 
     /// Removes the gap of `lookup` if the validators now supply its payments.
-    pub(super) async fn close_gap(&self, lookup: &Lookup) -> Result<(), OutboxError> {
+    pub(super) async fn close_gap(&self, mut lookup: Lookup) -> Result<(), OutboxError> {
+        if !lookup.progress.is_gap_counted() && self.find_log_start().is_some() {
+            self.repair_log(self.confirm_log_end().await?).await?;
+            lookup = self.find_payments(Vec::new()).await?;
+        }
         let (Some(gap_start), gap_end) = (lookup.progress.gap_start, lookup.progress.gap_end)
         else {
             return Ok(());
         };
         // No count covers the blocks below the log, so only enough validators can complete them.
         let uncounted_end = gap_end.min(self.get_log_start().previous());
-        let can_close = self
-            .scan_blocks(gap_start.height, uncounted_end)
-            .await?
-            .is_none();
-        let remove_gap = async || {
-            // Another outbox can move the position, so the transaction that removes the gap reads it.
-            let get_heights = move |progress: &Progress| {
-                gap_start.height.next()..=select_count_end(progress).height
-            };
-            let edit = move |progress: &mut Progress, count| {
-                if gap_start.reference_count + count == select_count_end(progress).reference_count
-                    && (progress.gap_start, progress.gap_end) == (Some(gap_start), gap_end)
-                {
-                    (progress.gap_start, progress.gap_end) = (None, Height(0));
-                }
-            };
-            self.recount_payments(lookup, true, get_heights, edit)
-                .await?;
-            let progress = self.find_payments(Vec::new()).await?.progress;
-            Ok::<_, OutboxError>(progress.gap_start.is_none())
+        let uncounted = self.scan_blocks(gap_start.height, Height(0), uncounted_end);
+        let (uncounted, lookup) = (Arc::new(uncounted.await?), &lookup);
+        let remove_gap = || {
+            let scan = uncounted.clone();
+            self.access_history(move |history, log_start| {
+                history.edit_progress(scan.start_height, log_start, |progress, inventory| {
+                    scan.close_gap(progress, inventory);
+                    progress.gap_start.is_none()
+                })
+            })
         };
-        if can_close && remove_gap().await? {
+        if remove_gap().await? {
             return Ok(());
         }
         let validators = self.client.list_confirming_validators().into_iter();
@@ -222,7 +150,7 @@ impl Follower {
         let mut error = OutboxError::HistoryPruned { gap_end };
         while let Some((validator, scan)) = scans.next().await {
             let scan = scan?;
-            if can_close && scan.has_new_payments && remove_gap().await? {
+            if scan.has_new_payments && remove_gap().await? {
                 return Ok(());
             }
             if let Some(cause) = scan.temporary_error {
@@ -273,10 +201,12 @@ impl Follower {
             match result {
                 // The validator has no later block.
                 Ok(_) if feed.cursor() == cursor => break,
-                Ok(entries) if self.store_entries(&entries, gap_end).await? => {
-                    (deadline, scan.has_new_payments) = (Instant::now() + timeout, true);
+                Ok(entries) => {
+                    let payments = self.list_payments_until(&entries, gap_end);
+                    if self.store_payments(payments).await? {
+                        (deadline, scan.has_new_payments) = (Instant::now() + timeout, true);
+                    }
                 }
-                Ok(_) => {}
                 Err(cause) => {
                     scan.temporary_error = Some(cause).filter(is_temporary);
                     break;

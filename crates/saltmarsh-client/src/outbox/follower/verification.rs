@@ -123,11 +123,16 @@ impl Follower {
         if anchors.is_empty() {
             return Ok(());
         }
-        let listing = self.access_history(move |history, _| {
+        let listing = self.access_history(move |history, log_start| {
             let (min_height, mut payments) =
                 (anchors.first().map(|anchor| anchor.height), Vec::new());
             let is_match = |found: &PaymentReceipt| anchors.contains(&found.into());
-            history.list_payments(min_height.unwrap_or_default(), is_match, &mut payments)?;
+            history.list_payments(
+                log_start,
+                min_height.unwrap_or_default(),
+                is_match,
+                &mut payments,
+            )?;
             Ok(payments)
         });
         let (payments, mut pruned_anchors) = (listing.await?, Vec::new());

@@ -1,9 +1,9 @@
 //! Keeps the imported payments in the record, also after that was replaced.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::path::Path;
 
+use saltmarsh_api::Cursor;
 use saltmarsh_api::files::{FileError, replace_private_file};
 use saltmarsh_types::Height;
 
@@ -28,18 +28,21 @@ impl History {
         self.load_imports()
     }
 
-    /// Returns the number of imported transfers at `heights`. A file is written before the record has its
+    /// Lists the imported transfers above `start_height`. A file is written before the record has its
     /// payments, so during a transaction of the record this covers all of the record's imports.
-    pub fn count_imports(&self, heights: &RangeInclusive<Height>) -> Result<u64, OutboxError> {
+    pub(super) fn list_import_cursors(
+        &self,
+        start_height: Height,
+    ) -> Result<BTreeSet<Cursor>, OutboxError> {
         let mut cursors = BTreeSet::new();
         for path in self.imports.list_files(PAYMENTS_EXTENSION)? {
             let payments: Vec<PaymentReceipt> = self.imports.read_items(&path)?;
             let payments = payments
                 .iter()
-                .filter(|payment| heights.contains(&payment.height()));
+                .filter(|payment| payment.height() > start_height);
             cursors.extend(payments.map(|payment| payment.receipt.cursor));
         }
-        Ok(cursors.len() as u64)
+        Ok(cursors)
     }
 
     /// Adds the imported payments that the record lacks.

@@ -11,9 +11,8 @@ fn a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete() {
     };
     let history = History::open(&directory.path().join("record.sqlite"), imports).unwrap();
     let log_start = Height(1);
-    let salt = history.find_payments(&[], log_start).unwrap().salt;
     history
-        .edit_record(salt, log_start, |progress| {
+        .edit_progress(Height(0), log_start, |progress, _| {
             progress.position.height = Height(20)
         })
         .unwrap();
@@ -42,5 +41,9 @@ fn a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete() {
         height: Height(10),
         reference_count: 1,
     };
+    assert_eq!(history.complete_by_count(end, log_start), Ok(false));
+    // The position then counts one payment, but that is above `end`.
+    history.complete_range(Height(20), Height(30));
+    history.flush_payments(0, log_start).unwrap();
     assert_eq!(history.complete_by_count(end, log_start), Ok(false));
 }

@@ -198,7 +198,7 @@ impl Root {
                 continue;
             }
             let heights = height.next().max(log_start)..=guard.height;
-            let count = self.count_payments(connection, &heights)?;
+            let count = self.list_cursors(connection, &heights)?.len() as u64;
             guard.reference_count = guard.reference_count.saturating_sub(count);
             guard.height = height;
         }

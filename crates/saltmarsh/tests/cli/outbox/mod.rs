@@ -8,6 +8,7 @@ mod payments;
 mod queries;
 mod records;
 mod rejections;
+mod repairs;
 mod restarts;
 pub mod reversals;
 mod stalls;

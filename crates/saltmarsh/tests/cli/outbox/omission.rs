@@ -469,6 +469,10 @@ async fn reports_no_reversed_payment_as_settled_after_its_header_is_lost() {
         assert_eq!(result, Err(OutboxError::UncertainResult { height }));
         let result = outbox.find_payments(&[reversed.reference]).await;
         assert_eq!(result, Err(OutboxError::UncertainResult { height }));
+        let result = outbox.has_recorded_payment(reversed.reference).await;
+        assert_eq!(result, Err(OutboxError::UncertainResult { height }));
+        let result = outbox.list_settled_payments(|_| true).await;
+        assert_eq!(result, Err(OutboxError::UncertainResult { height }));
         pay_numbers(&outbox, number..number + 1).await;
         outbox.close().await.unwrap();
     }

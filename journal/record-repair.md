@@ -1,0 +1,56 @@
+# How the outbox repairs its payment record
+
+**Problem.** The repair of the record had [five faults](bug-gap-closed-against-stale-position.md), and each had its own patch.
+A review then found five more. Each test below is in `tests/cli/outbox/repairs.rs`, and failed before the change.
+
+| Sequence | Result | Test |
+|---|---|---|
+| A repair without pruned blocks counts an imported transfer that had no reference. Another host then pays. | The counts match, so that payment is never read. **It was paid twice.** | `a_repair_counts_no_imported_transfer_without_a_reference` |
+| A gap is extended above `confirmed`. An interrupted repair stores omitted payments, and a validator understates the count. | They offset the missing ones. **One was paid twice.** | `omitted_payments_do_not_close_an_extended_gap` |
+| A backup is restored between a repair's scan and its edit. | The salt is unchanged, so the position counted a lost payment. It was reported as absent. | `finds_a_payment_above_a_gap_whenever_the_record_is_replaced` |
+| Another process rebuilds the record after `update_record`, and saves a position above pruned blocks. | `list_attempts` omitted a payment. | `a_status_does_not_cover_a_record_that_was_rebuilt_without_a_payment` |
+| `close` cannot read the count within its 1 s. | It dropped acknowledged payments. | `close_saves_a_payment_whose_count_is_unavailable` |
+
+Three more were found by reading:
+
+- A record that was deleted just before a repair got no gap for pruned blocks below the log. No request separates those steps, so only a unit test covers it.
+- A position that another process had moved above the end of the log let later payments offset an omitted one.
+- `has_recorded_payment` and `list_settled_payments` reported a settlement whose header is lost, although it may be reversed.
+
+**Cause.** A repair took several transactions, and each trusted values from an earlier one. The salt was meant to detect a replaced record,
+but a backup has the same salt. The record also stored two states that look complete and are not. One was a position above unread blocks.
+The other was a gap whose count was only in `position`, which any repair can lower.
+
+## The rules now
+
+1. A scan yields only facts about the chain: the cursors that it found, and the last pruned height. One transaction lists the record's
+   cursors and decides. `outbox/scan.rs` has that decision as two functions without I/O. If the record lacks a scanned cursor, the repair repeats.
+2. An import counts only if the scan found it in the log.
+3. Recording a gap sets `confirmed` to the count on which the validators agree. Only that count closes the gap.
+4. A read from one validator stops at pruned blocks. Only a matching count or a repair moves the position above them.
+5. A synchronization returns the height and count that it reached. A query's own snapshot must reach both, with no longer gap.
+
+The format of the record is unchanged. A gap of release 0.4.0 is counted by one repair before it can close.
+
+**Cost, not measured.** After pruned blocks, the retained ones are read from `confirmation_count` validators. A record with a gap read them
+twice before, and now once. A record without one read them from one validator. A repair keeps 16 bytes per scanned payment.
+
+**Limit.** Rule 5 compares counts at different heights. A query can still miss a payment if four things coincide. The record is replaced during the query,
+a validator omits that payment from the rebuild, a later payment offsets it, and the query precedes the rebuild's own count. No test reproduces that.
+The guard of a payment has no such limit, because the chain compares it at its own height.
+
+**Rejected.** Identifying a restored file by its inode fails when inodes are reused. An exact count for each query would read every summary of the record.
+
+## The failure of a test under load
+
+`reports_no_reversed_payment_as_settled_after_its_header_is_lost` failed once, because the outbox paid the reversed reference instead of refusing.
+A delay of 1.1 s before each read of the count reproduces the same assertion failure. The background task reads the count too, so it must also be delayed.
+
+`close` wrote only the payments up to the last counted height. The position did not count the dropped payment either, so this could not pay twice.
+It caused a rescan, or a gap after pruning. `close` now writes every payment in memory. It first waits for results that were returned but not yet inserted.
+
+## The model test
+
+`two_outboxes_pay_once_while_blocks_are_pruned_and_their_record_is_replaced` lets one outbox pay while another queries. A seed selects the calls, another host's
+payments, the retention, and the requests at which the record is deleted or restored. The feed decides each answer. The threads' order is not seeded.
+The earlier code failed with the first seed, by reporting a paid reference as absent.
