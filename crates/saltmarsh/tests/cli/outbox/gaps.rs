@@ -279,7 +279,7 @@ async fn concurrent_outboxes_take_no_archive_outage_for_pruned_history() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_accepted_gap_is_closed_after_the_only_archive_has_returned() {
-    let scenario = Scenario::start(ProtocolVersion::V3, 2).await;
+    let mut scenario = Scenario::start(ProtocolVersion::V3, 2).await;
     for number in [1, 2] {
         let outbox = scenario.open_with_archives(0, true).await;
         pay_numbers(&outbox, number..number + 1).await;
@@ -289,6 +289,14 @@ async fn an_accepted_gap_is_closed_after_the_only_archive_has_returned() {
             .assert_refusal(&scenario.open_with_archives(0, false).await)
             .await;
     }
+    scenario.read_timeout = ClientOptions::default().read_timeout;
+    let participant = scenario.connect_to_archives(1, Arc::new(true.into())).await;
+    let outbox = scenario.open_outbox(participant, false).await;
+    let result = outbox.send_payment(build_payment(0)).await;
+    let is_unavailable = matches!(result, Err(OutboxError::HistoryUnavailable { .. }));
+    assert!(is_unavailable, "{result:?}");
+    outbox.close().await.unwrap();
+    scenario.read_timeout = TIMEOUT;
     let outbox = scenario.open_with_archives(1, false).await;
     let receipts = pay_numbers(&outbox, 0..3).await;
     assert!(receipts.iter().all(|paid| paid.is_repeated), "{receipts:?}");

@@ -1,5 +1,6 @@
 //! The outbox against real validators. The feed decides what was paid.
 
+mod failed_statuses;
 mod gaps;
 mod kills;
 mod old_records;
