@@ -10,7 +10,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "The validator does not answer scrapes. If /health/ready answers, it names the cause, such as an invalid tokens file."
+          summary: "The validator does not answer scrapes. If /health/ready answers, check the token of the scrape."
           runbook_url: docs/runbooks.md#a-validator-is-down
 
       - alert: SaltmarshFinalityStalled

@@ -17,6 +17,8 @@ against 0.13 s before both changes, and the batch of 81 KB took 0.4 s.
 
 **Costs.** A flood of uploads by one participant delayed another one by at most 0.09 s, against 0.06 s before. The validator's peak memory in such floods rose by 13 to 61 MB.
 
-**Open.** A body with `Transfer-Encoding: chunked` is still read in small pieces, because tiny chunks are costly to parse: `chunked_http1_body_takes_few_rounds_of_the_runtime` is expected to fail.
+**Chunked bodies** were at first still read in small pieces, because tiny chunks are costly to parse. HAProxy forwards an open batch stream in that form, so they are now read like any body,
+and each chunk costs 128 bytes of credit after the fact: `chunked_http1_body_takes_few_rounds_of_the_runtime` and `small_chunks_of_a_body_use_the_credit`.
+One turn can thus parse 2,700 tiny chunks, after which the connection waits for 21 turns. A flood of them was not measured.
 
 **Tests.** `http1_body_takes_few_rounds_of_the_runtime`, which counts 4,119 polls without the fix, and `body_gets_its_whole_credit_but_no_more_while_other_tasks_run`.

@@ -6,6 +6,7 @@
 
 **Cause.** No token is valid while the file is invalid, so the scrape is refused too.
 
-**Not fixed.** Keeping the earlier tokens would ignore a revocation in the invalid file, and the alternative serves metrics without authentication. The summary of the alert that fires points to `/health/ready`, which names the file.
+**Fix.** Keeping the earlier tokens would ignore a revocation in the invalid file, and serving all metrics would need no authentication.
+A scrape therefore gets only `api_credentials_invalid 1` during that time, which `/health/ready` shows to anyone too.
 
-**Test.** `scrape_reports_an_invalid_tokens_file`, an expected failure.
+**Test.** `scrape_reports_an_invalid_tokens_file`.

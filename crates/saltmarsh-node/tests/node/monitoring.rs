@@ -254,7 +254,6 @@ async fn recent_blocks_mark_those_that_a_restarted_validator_missed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the scrape is refused")]
 async fn scrape_reports_an_invalid_tokens_file() {
     let cluster = start_protected_validator(|_| {}).await;
     let endpoint = build_operator(&cluster);
@@ -266,6 +265,12 @@ async fn scrape_reports_an_invalid_tokens_file() {
     let status = response.unwrap().status();
     assert!(status.is_success(), "the scrape is refused: {status}");
     assert_eq!(get_metric(&endpoint, "api_credentials_invalid").await, 1.0);
+    let text = fetch_bytes(endpoint.build_get(paths::METRICS, &[])).await;
+    assert_eq!(
+        text.split(|&byte| byte == b'\n').count(),
+        4,
+        "it has other metrics"
+    );
 }
 
 #[tokio::test]

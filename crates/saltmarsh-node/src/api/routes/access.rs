@@ -49,7 +49,7 @@ pub struct ClientIdentity {
 ///
 /// A client needs the transitions to authenticate a validator before it sends its token. One that
 /// has sent a valid token keeps its own share of resources. The whole chain is not public, because
-/// its genesis has the participants' balances.
+/// its genesis has the participants' balances. While no token is valid, a scrape learns only that.
 pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
     let route = request
         .extensions()
@@ -59,8 +59,12 @@ pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
         .access
         .as_ref()
         .is_ok_and(|(scope, _)| *scope != AccessScope::Metrics);
+    let has_invalid_tokens_file =
+        matches!(&client.access, Err(error) if error.code() == ErrorCode::NotReady);
     route.is_some_and(|route| {
-        PUBLIC_PATHS.contains(&route) || (route == paths::TRANSITION && !has_ledger_access)
+        PUBLIC_PATHS.contains(&route)
+            || (route == paths::TRANSITION && !has_ledger_access)
+            || (route == paths::METRICS && has_invalid_tokens_file)
     }) || status_page::contains_path(request.uri().path())
 }
 

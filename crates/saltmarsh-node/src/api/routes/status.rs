@@ -196,10 +196,17 @@ pub(super) async fn get_identity(
     }))
 }
 
+/// The answer to a scrape while the tokens file is invalid. `/health/ready` shows it to anyone too.
+const INVALID_TOKENS_METRICS: &str = "# TYPE saltmarsh_api_credentials_invalid gauge\n\
+    saltmarsh_api_credentials_invalid 1\n# EOF\n";
+
 /// Returns the Prometheus metrics. It needs the scope `metrics` or `operator`.
 #[utoipa::path(get, path = paths::METRICS, responses((status = 200, description = "The metrics",
     body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn get_metrics(context: RequestContext) -> ApiResult<Response> {
+    if context.access.is_none() {
+        return context.build_response(METRICS_CONTENT_TYPE, INVALID_TOKENS_METRICS.into());
+    }
     context.authorize_metrics()?;
     let node = context.api.node.clone();
     let text = context

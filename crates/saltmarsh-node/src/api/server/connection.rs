@@ -185,6 +185,9 @@ impl ConnectionHandler {
             }
             let request = request.map(Body::new).map(|body| match permit.clone() {
                 Some(permit) if is_http2 => Body::new(RequestBody { body, permit }),
+                Some(_) if !is_last_request && body.size_hint().exact().is_none() => {
+                    credit.meter_chunked_body(body)
+                }
                 _ => body,
             });
             // The library checks the size of an HTTP/1.1 head only while the head is incomplete.
@@ -266,9 +269,7 @@ mod tests {
         assert_few_polls(&format!("Content-Length: {BODY_BYTES}\r\n\r\n{body}")).await;
     }
 
-    /// Expected failure: the sizes of the chunks, and thus their cost, are unknown before a read.
     #[tokio::test]
-    #[should_panic(expected = "the body takes too many rounds")]
     async fn chunked_http1_body_takes_few_rounds_of_the_runtime() {
         let chunk = format!("{BODY_BYTES:x}\r\n{}\r\n", " ".repeat(BODY_BYTES));
         assert_few_polls(&format!(

@@ -10,6 +10,8 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
@@ -22,6 +24,8 @@ const CREDIT_PER_TURN_BYTES: isize = 16 << 10;
 const LOW_CREDIT_BYTES: isize = 8 << 10;
 /// What a request costs in addition to its bytes, of which header compression can leave 12.
 const REQUEST_COST_BYTES: isize = 512;
+/// What a chunk of an HTTP/1.1 body costs in addition to its bytes, of which it can have 6.
+const CHUNK_COST_BYTES: isize = 128;
 /// Ends a turn early, because the cost of some input grows with the number of open streams.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(1);
 /// The limits are checked between reads, so this bounds the input that can exceed one.
@@ -123,6 +127,16 @@ impl ReadCredit {
         self.balance.lock().body_bytes = body_bytes;
     }
 
+    /// Lets a chunked HTTP/1.1 `body` be read like one with a length, and charges for each chunk.
+    pub fn meter_chunked_body(self: &Arc<Self>, body: Body) -> Body {
+        self.expect_body(usize::MAX);
+        let guard = ChunkedBodyGuard(self.clone());
+        Body::from_stream(
+            body.into_data_stream()
+                .inspect(move |_| guard.charge_chunk()),
+        )
+    }
+
     /// Returns when half of the anonymous budget remains, which serves the requests in flight
     /// during a graceful shutdown.
     pub async fn wait_for_low_budget(&self) {
@@ -159,6 +173,22 @@ impl ReadCredit {
         {
             self.low_budget.notify_one();
         }
+    }
+}
+
+/// Returns to small reads on drop, because request heads follow.
+struct ChunkedBodyGuard(Arc<ReadCredit>);
+
+impl ChunkedBodyGuard {
+    fn charge_chunk(&self) {
+        self.0
+            .update_balance(|balance| balance.charge_bytes(CHUNK_COST_BYTES, 0));
+    }
+}
+
+impl Drop for ChunkedBodyGuard {
+    fn drop(&mut self) {
+        self.0.expect_body(0);
     }
 }
 
@@ -389,6 +419,19 @@ mod tests {
             sizes,
             [Some(10 << 10), Some((6 << 10) - MAX_READ_BYTES), None]
         );
+    }
+
+    #[tokio::test]
+    async fn small_chunks_of_a_body_use_the_credit() {
+        let credit = ReadCredit::new();
+        let mut stream = MeteredStream::new(repeat(0), credit.clone());
+        credit.remove_anonymous_budget();
+        let chunks = futures_util::stream::repeat_with(|| io::Result::Ok("x"));
+        let body = credit.meter_chunked_body(Body::from_stream(chunks));
+        let chunk_count = (CREDIT_PER_TURN_BYTES / CHUNK_COST_BYTES) as usize;
+        body.into_data_stream().take(chunk_count).count().await;
+        assert!(stream.read(&mut [0]).now_or_never().is_none());
+        assert_eq!(credit.balance.lock().body_bytes, 0);
     }
 
     /// Expected failure: the first credit of a connection needs no turn of its owner.
