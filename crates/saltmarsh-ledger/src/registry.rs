@@ -131,6 +131,13 @@ impl Registry {
         }
     }
 
+    /// Whether [`Self::get_public_key`] reads the same allocations in `other`, so that no key differs.
+    pub fn shares_keys(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.participants, &other.participants)
+            && Arc::ptr_eq(&self.authority, &other.authority)
+            && self.suspensions.ptr_eq(&other.suspensions)
+    }
+
     pub fn get_suspension_state(&self, participant: ParticipantId) -> SuspensionState {
         self.suspensions
             .get(&participant)

@@ -53,8 +53,6 @@ pub(crate) struct BlockState {
     pub reference_logs: ReferenceLogs,
     /// The key of the account salts. Proofs and headers must not reveal it.
     pub salt_seed: Digest,
-    /// The weight of the executed batches, from an arbitrary origin. Only the mempool reads it.
-    pub executed_weight: u64,
     /// Those of the latest validated blocks of this chain, newest first, each with its block's digest.
     pub receipts_trees: Vec<(Digest, Weak<MerkleTree>)>,
     pub window: DeduplicationWindow,

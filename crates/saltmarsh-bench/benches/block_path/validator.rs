@@ -111,7 +111,7 @@ fn generate_load(options: &Options, signatures: &[Signature], state: &State) {
             let now_ms = read_clocks().unix_ms;
             let batches = (0..BATCHES_PER_INSERTION).map(|_| traffic.generate_batch(now_ms));
             let batches: Vec<_> = batches.collect();
-            (services.mempool).receive_batches(&batches, Source::PeerOfLeader, now_ms);
+            (services.mempool).receive_batches(&batches, Source::Peer, now_ms);
         }
     }
 }

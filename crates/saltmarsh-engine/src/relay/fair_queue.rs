@@ -6,6 +6,9 @@ use saltmarsh_types::{Batch, BatchKey, ParticipantId, RateLimit, TokenBucket};
 
 use super::Step;
 
+/// Beyond this length, the batch with the latest finish time is dropped.
+const MAX_LENGTH: usize = 1024;
+
 #[derive(Default)]
 pub(super) struct FairQueue {
     /// By virtual finish time, which counts bytes.
@@ -20,13 +23,20 @@ impl FairQueue {
         self.batches.is_empty()
     }
 
-    pub fn push_batch(&mut self, batch: Batch) {
+    pub fn push_batch(&mut self, batch: &Batch) {
         let finish_time = self
             .latest_finish_times
             .entry(batch.key().participant)
             .or_default();
-        *finish_time = self.virtual_time.max(*finish_time) + batch.encoding().len() as u64;
-        self.batches.insert((*finish_time, batch.key()), batch);
+        let new_time = self.virtual_time.max(*finish_time) + batch.encoding().len() as u64;
+        if self.batches.len() >= MAX_LENGTH {
+            match self.batches.last_entry() {
+                Some(last) if last.key().0 > new_time => last.remove(),
+                _ => return,
+            };
+        }
+        *finish_time = new_time;
+        self.batches.insert((new_time, batch.key()), batch.clone());
     }
 
     /// Removes the other batches, and their charge to their participants.

@@ -7,20 +7,19 @@ use saltmarsh_ledger::{Admission, BatchError, Need, PeerAdmission, Source, Submi
 use saltmarsh_types::{Batch, ParticipantId, TokenBucket, ValidatorId};
 
 use super::Step;
-use super::credits::DuplicateCredits;
 use super::message::{
     BatchRequest, MAX_OFFER_COUNT, MESSAGE_SPLIT_BYTES, Offer, Pace, RelayMessage, count_bytes,
 };
 
 /// The batches that are verified together, between two checks of their sender's limits.
-const VERIFICATION_CHUNK_LENGTH: usize = 16;
+const VERIFICATION_CHUNK_LENGTH: usize = 32;
 /// Verification time is about proportional to size. Deriving a validator set takes as long as this many bytes.
 const VALIDATOR_SET_COST_BYTES: usize = 70_000;
 
 /// A validator that does not lead answers only the offers that race with the start of its term.
 const NON_LEADER_OFFER_COST: usize = 16;
 /// Clients submit a late batch to further validators, so each new batch earns a grant for this many duplicates.
-pub(super) const RESUBMISSION_COUNT: usize = 2;
+const RESUBMISSION_COUNT: usize = 2;
 /// The offers of a long round trip.
 const MAX_REQUESTED_KEY_COUNT: usize = 4 * MAX_OFFER_COUNT;
 
@@ -40,39 +39,37 @@ struct PeerUsage {
     duplicate_bytes: TokenBucket,
     /// The duplicates that the peer forwarded without a request.
     unasked_duplicate_bytes: TokenBucket,
-    duplicate_credits: DuplicateCredits,
+    /// The further such bytes that its new batches have earned.
+    duplicate_credit_bytes: usize,
 }
 
 impl PeerUsage {
-    /// Returns the bytes that the lane grants the peer for `batch`.
-    fn earn_read_grant(&mut self, step: &Step, batch: &Batch, admission: &PeerAdmission) -> usize {
-        let (size_bytes, now) = (batch.encoding().len(), step.now);
+    /// Returns the bytes that the lane grants the peer for `size_bytes` of new batches.
+    fn earn_new_grant(&mut self, step: &Step, size_bytes: usize) -> usize {
         let duplicate_bytes = self
             .duplicate_bytes
-            .set_limit(step.limits.equal_share(), now);
-        if admission.result == Ok(Admission::Inserted) && !step.is_expiring(batch) {
-            let extra_bytes =
-                (RESUBMISSION_COUNT * size_bytes).min(duplicate_bytes.count_tokens(now));
-            duplicate_bytes.consume_tokens(extra_bytes, now);
-            if step.is_leader {
-                self.duplicate_credits.record_new_batch(step, batch);
-            }
-            return size_bytes + extra_bytes;
-        }
-        // A false offer earns a request too, but its answer fails verification.
-        if admission.result.is_err() && admission.needed_verification {
-            return 0;
-        }
+            .set_limit(step.limits.peer_share(), step.now);
+        let extra_bytes =
+            (RESUBMISSION_COUNT * size_bytes).min(duplicate_bytes.count_tokens(step.now));
+        duplicate_bytes.consume_tokens(extra_bytes, step.now);
+        self.duplicate_credit_bytes =
+            (self.duplicate_credit_bytes + size_bytes).min(step.limits.max_duplicate_credit());
+        size_bytes + extra_bytes
+    }
+
+    /// Returns whether the lane grants the bytes of `batch`, which is not new, because it was requested.
+    fn earn_requested_grant(&mut self, step: &Step, batch: &Batch) -> bool {
         let index = self
             .requests
             .iter()
             .rposition(|request| request.key == batch.key());
-        let is_expected = index
-            .and_then(|index| self.requests.remove(index))
-            .is_some_and(|request| {
-                request.pace == Pace::Granted || duplicate_bytes.try_consume_tokens(size_bytes, now)
-            });
-        size_bytes * usize::from(is_expected)
+        let request = index.and_then(|index| self.requests.remove(index));
+        request.is_some_and(|request| {
+            request.pace == Pace::Granted
+                || (self.duplicate_bytes)
+                    .set_limit(step.limits.peer_share(), step.now)
+                    .try_consume_tokens(batch.encoding().len(), step.now)
+        })
     }
 
     /// A leader takes more than the guaranteed rate from a peer that wastes little. A participant can
@@ -89,8 +86,6 @@ pub(super) struct Intake {
     inbound_bytes: TokenBucket,
     /// The lane's grants in advance, which false offers can earn too.
     read_grant_bytes: TokenBucket,
-    /// The duplicates that were charged to any [`PeerUsage::duplicate_credits`].
-    credited_duplicate_bytes: TokenBucket,
 }
 
 impl Intake {
@@ -129,57 +124,64 @@ impl Intake {
         usage.granted_bytes = usage.granted_bytes.saturating_sub(size_bytes);
         usage.grant_progress_at = step.now;
 
-        let source = if step.is_leader {
-            Source::PeerOfLeader
-        } else {
-            Source::Peer
-        };
         let (mut refusals, mut duplicates, mut invalid_count) = (Vec::new(), Vec::new(), 0);
+        let (mut new_bytes, mut requested_bytes) = (0, 0);
         for chunk in batches.chunks(VERIFICATION_CHUNK_LENGTH) {
-            for (batch, admission) in
-                chunk
-                    .iter()
-                    .zip(step.mempool.receive_batches(chunk, source, step.now_ms))
-            {
-                let is_inserted = admission.result == Ok(Admission::Inserted);
+            let admissions = step
+                .mempool
+                .receive_batches(chunk, Source::Peer, step.now_ms);
+            for (batch, admission) in chunk.iter().zip(admissions) {
+                let size_bytes = batch.encoding().len();
+                let is_new =
+                    admission.result == Ok(Admission::Inserted) && !step.is_expiring(batch);
+                let is_refused = matches!(
+                    admission.result,
+                    Err(SubmitError::Overloaded { .. }
+                        | SubmitError::Invalid(BatchError::NotYetValid { .. }))
+                );
                 invalid_count += usize::from(matches!(
                     admission.result,
                     Err(SubmitError::Invalid(
                         BatchError::InvalidSignature(_) | BatchError::InvalidPossessionProof(_)
                     ))
                 ));
-                let is_refused = matches!(
-                    admission.result,
-                    Err(SubmitError::Overloaded { .. }
-                        | SubmitError::Invalid(BatchError::NotYetValid { .. }))
-                );
                 if step.is_leader && is_refused {
                     refusals.push(BatchRequest {
                         key: batch.key(),
                         pace: Pace::Deferred,
                     });
                 }
-                match usage.earn_read_grant(step, batch, &admission) {
-                    0 => duplicates
-                        .extend((!is_refused && !was_verified(&admission)).then_some(batch)),
-                    byte_count => step.output.read_grants.push((peer, byte_count)),
+                // A false offer earns a request too, but its answer fails verification.
+                let is_invalid = admission.result.is_err() && admission.needed_verification;
+                if is_new {
+                    new_bytes += size_bytes;
+                } else if !is_invalid && usage.earn_requested_grant(step, batch) {
+                    requested_bytes += size_bytes;
+                } else if !is_refused && !was_verified(&admission) {
+                    duplicates.push(batch);
                 }
                 if !was_verified(&admission) {
                     continue;
                 }
                 step.output.verification_count += 1;
-                let extra_bytes = VALIDATOR_SET_COST_BYTES
-                    * usize::from(batch.key().participant == ParticipantId::GOVERNANCE);
-                usage.bytes.consume_tokens(extra_bytes, step.now);
-                if !is_inserted || step.is_expiring(batch) {
+                let mut cost_bytes = size_bytes;
+                if batch.key().participant == ParticipantId::GOVERNANCE {
                     usage
-                        .wasted_bytes
-                        .consume_tokens(batch.encoding().len() + extra_bytes, step.now);
+                        .bytes
+                        .consume_tokens(VALIDATOR_SET_COST_BYTES, step.now);
+                    cost_bytes += VALIDATOR_SET_COST_BYTES;
+                }
+                if !is_new {
+                    usage.wasted_bytes.consume_tokens(cost_bytes, step.now);
                 }
             }
             if !usage.wasted_bytes.has_token(step.now) && !usage.bytes.has_token(step.now) {
                 break;
             }
+        }
+        let granted_bytes = usage.earn_new_grant(step, new_bytes) + requested_bytes;
+        if granted_bytes > 0 {
+            step.output.read_grants.push((peer, granted_bytes));
         }
         // Otherwise the peer would expect them in the next block.
         for requests in refusals.chunks(MAX_OFFER_COUNT) {
@@ -200,9 +202,6 @@ impl Intake {
         let bucket = usage
             .unasked_duplicate_bytes
             .set_limit(step.limits.unasked_duplicates(), step.now);
-        let credited_bytes = self
-            .credited_duplicate_bytes
-            .set_limit(step.limits.credited_duplicates(), step.now);
         let mut participants = BTreeSet::new();
         for batch in duplicates {
             let size_bytes = batch.encoding().len();
@@ -210,10 +209,8 @@ impl Intake {
                 bucket.consume_tokens(size_bytes, step.now);
                 continue;
             }
-            if credited_bytes.has_token(step.now)
-                && usage.duplicate_credits.try_charge_duplicate(step, batch)
-            {
-                credited_bytes.consume_tokens(size_bytes, step.now);
+            if let Some(credit_bytes) = usage.duplicate_credit_bytes.checked_sub(size_bytes) {
+                usage.duplicate_credit_bytes = credit_bytes;
                 step.output.read_grants.push((peer, size_bytes));
                 continue;
             }

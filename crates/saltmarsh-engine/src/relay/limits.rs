@@ -1,5 +1,5 @@
-//! The rates and windows of delivery, derived from the timeout T and the capacity C, which is
-//! `max_payload_bytes_per_s`. The comments give the values for T = 600 ms, C = 10 MB/s and n = 151.
+//! The rates and times of delivery. They derive from the timeout T and from the chain's measured payload
+//! rate. The comments give the values for T = 600 ms, n = 151 and an idle chain.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -7,6 +7,10 @@ use std::time::Duration;
 use saltmarsh_types::{CLOCK_RESOLUTION_MS, RateLimit, ValidatorSet};
 
 use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
+
+/// What all peers together may make a validator read while the chain is idle: most of a link of 100 Mbit/s.
+/// Only faulty peers and colluding participants reach it.
+const BASE_BUDGET_BYTES_PER_S: u64 = 10_000_000;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct RelayLimits {
@@ -19,8 +23,11 @@ pub(super) struct RelayLimits {
     pub validity_delay: Duration,
     /// What the service rule adds for the lateness of batch threads, beyond the slowdown of its clock.
     pub residual_delay: Duration,
-    pub capacity: u64,
-    pub validator_count: u64,
+    /// The payload bytes per second of the recent blocks.
+    pub chain_rate: u64,
+    /// `max_payload_bytes_per_s`, which no leader can exceed.
+    pub max_chain_rate: u64,
+    pub validator_count: usize,
     pub max_block_transfers: usize,
 }
 
@@ -36,8 +43,9 @@ impl RelayLimits {
                 CLOCK_RESOLUTION_MS.saturating_sub(parameters.max_clock_skew_ms),
             ),
             residual_delay: Duration::ZERO,
-            capacity: parameters.max_payload_bytes_per_s,
-            validator_count: validators.validator_count() as u64,
+            chain_rate: 0,
+            max_chain_rate: parameters.max_payload_bytes_per_s,
+            validator_count: validators.validator_count(),
             max_block_transfers: validators.get_max_block_transfers(),
         }
     }
@@ -52,6 +60,11 @@ impl RelayLimits {
         self.base_timeout / 2
     }
 
+    /// The time over which [flow control](super::flow_control) measures: 1.2 s.
+    pub fn averaging_time(self) -> Duration {
+        (self.base_timeout * 2).max(self.block_interval * 2)
+    }
+
     /// How long a verdict, a key rotation or an unanswered grant has an effect: 4.8 s.
     pub fn retention(self) -> Duration {
         self.base_timeout * 8
@@ -62,43 +75,34 @@ impl RelayLimits {
         RateLimit::with_burst_duration(bytes_per_s, self.base_timeout.mul_f64(burst_timeouts))
     }
 
-    /// One validator's share of the leader's capacity: 66 KB/s. A batch above its burst of 40 KB is large.
-    pub fn equal_share(self) -> RateLimit {
-        let limit = self.build_limit(self.capacity / self.validator_count, 1.0);
-        RateLimit::new(limit.per_second, limit.burst.min(MESSAGE_BYTES as u64))
+    /// The bytes per second that bound all peers' traffic, except forwarded batches: 10 MB/s.
+    pub fn peer_budget(self) -> u64 {
+        (BASE_BUDGET_BYTES_PER_S + 2 * self.chain_rate).min(self.max_chain_rate)
+    }
+
+    /// What one validator sends a leader on request, without a grant: 66 KB/s.
+    pub fn peer_share(self) -> RateLimit {
+        let bytes_per_s = self.peer_budget() / self.validator_count as u64;
+        RateLimit::new(bytes_per_s, self.small_batch_bytes() as u64)
+    }
+
+    /// The size up to which a batch is forwarded with any credit, and copied to witnesses: 40 KB.
+    pub fn small_batch_bytes(self) -> usize {
+        40_000
     }
 
     pub fn is_large(self, size_bytes: usize) -> bool {
-        size_bytes as u64 > self.equal_share().burst
+        size_bytes > self.small_batch_bytes()
     }
 
-    /// What a validator with `fraction` of the chain's bytes forwards unasked. The sum is C.
-    pub fn get_forwarding_limit(self, fraction: f64) -> RateLimit {
-        let proportional_rate = (self.capacity as f64 * fraction) as u64;
-        let limit = self.build_limit(
-            (7 * proportional_rate + self.equal_share().per_second) / 8,
-            0.125,
-        );
-        RateLimit::new(limit.per_second, limit.burst.max(self.equal_share().burst))
-    }
-
-    /// The cost of the forwarded batches that wait for a block, beyond which a validator only offers more.
-    pub fn get_forwarding_window(self, forwarding_limit: RateLimit) -> usize {
-        self.build_limit(forwarding_limit.per_second, 1.0)
-            .burst
-            .max(self.equal_share().burst) as usize
-    }
-
-    /// The duplicates that one validator may send to another unasked: 8 KB/s. Those of all validators and the
-    /// copies for witnesses together stay below the C / 4 that the batch lane reads without grants.
+    /// The duplicates that one validator may send to another unasked: 8 KB/s.
     pub fn unasked_duplicates(self) -> RateLimit {
-        self.build_limit(self.equal_share().per_second / 8, 0.5)
+        self.build_limit(self.peer_share().per_second / 8, 0.5)
     }
 
-    /// The further duplicates that a leader reads from peers that also forward new batches of the same
-    /// participant: 5 MB/s.
-    pub fn credited_duplicates(self) -> RateLimit {
-        self.build_limit(self.capacity / 2, 0.5)
+    /// The further duplicates that a peer can have earned with new batches: T / 2 of the chain's payload.
+    pub fn max_duplicate_credit(self) -> usize {
+        self.build_limit(self.chain_rate, 0.5).burst as usize
     }
 
     /// How long a leader's report of duplicates stops the forwarding of a participant's batches: 1.2 to 19 s.
@@ -106,25 +110,20 @@ impl RelayLimits {
         self.base_timeout * 2..=self.base_timeout * 32
     }
 
-    /// The chain's bytes over which that fraction is averaged: 3 MB.
-    pub fn averaging_bytes(self) -> f64 {
-        self.build_limit(self.capacity, 0.5).burst as f64
-    }
-
     /// A leader grants requests while it receives less than this: 5 MB/s.
     pub fn total_grants(self) -> RateLimit {
-        self.build_limit(self.capacity / 2, 0.25)
+        self.build_limit(self.peer_budget() / 2, 0.25)
     }
 
     /// The granted bytes that one validator sends: 625 KB/s.
     pub fn own_grants(self) -> RateLimit {
-        self.build_limit(self.capacity / 16, 1.0)
+        self.build_limit(self.peer_budget() / 16, 1.0)
     }
 
-    /// The batches in one offer: 27. All validators' offers together take at most C / 10.
+    /// The batches in one offer: 27, which take a tenth of [`Self::peer_share`].
     pub fn offer_count(self) -> usize {
         let bytes =
-            self.equal_share().per_second as f64 / 10.0 * self.offer_interval().as_secs_f64();
+            self.peer_share().per_second as f64 / 10.0 * self.offer_interval().as_secs_f64();
         (bytes as usize / OFFER_BYTES).clamp(1, MAX_OFFER_COUNT)
     }
 
@@ -134,14 +133,13 @@ impl RelayLimits {
         self.build_limit(count_per_s.ceil() as u64, 4.0)
     }
 
-    /// The bytes of one peer that every validator processes: 66 KB/s.
+    /// The bytes of one peer that every validator processes: [`Self::peer_share`]. The burst covers a backlog
+    /// that arrives before this validator knows that it leads.
     pub fn received_bytes(self) -> RateLimit {
-        let share = self.build_limit(self.equal_share().per_second, 1.0);
-        RateLimit::new(share.per_second, share.burst + 2 * MESSAGE_BYTES as u64)
-    }
-
-    /// The chain's payload above which the load is heavy: 1 MB/s.
-    pub fn heavy_load(self) -> RateLimit {
-        self.build_limit(self.capacity / 10, 1.0)
+        let backlog = self.build_limit(self.peer_share().per_second.max(self.chain_rate), 1.0);
+        RateLimit::new(
+            self.peer_share().per_second,
+            backlog.burst + 2 * MESSAGE_BYTES as u64,
+        )
     }
 }

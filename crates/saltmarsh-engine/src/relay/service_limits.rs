@@ -1,5 +1,5 @@
 //! The tolerances of the service rule and the limits for witnesses. The comments give the values for
-//! T = 600 ms, C = 10 MB/s and n = 151.
+//! T = 600 ms and n = 151.
 
 use std::time::Duration;
 
@@ -15,7 +15,11 @@ const BLOCK_COST: usize = MAX_TRANSFERS * COST_PER_TRANSFER;
 const PIPELINED_BLOCK_COUNT: usize = 4;
 
 /// With a third of the candidates honest, all witnesses of a batch are faulty with a probability of 0.4%.
-const MAX_WITNESS_COUNT: u64 = 12;
+const MAX_WITNESS_COUNT: usize = 12;
+/// The copies for witnesses that a validator sends without a verdict.
+const COPY_BYTES_PER_S: u64 = 1_000_000;
+/// A link of 100 Mbit/s carries the shards of this payload, and the votes.
+const SENDING_BYTES_PER_S: u64 = 2_500_000;
 
 impl RelayLimits {
     pub fn excess_timeout(self) -> Duration {
@@ -39,7 +43,7 @@ impl RelayLimits {
 
     /// The time that it has to send the shards of a block: 68 ms for 170 KB, and at most 75 ms.
     pub fn get_sending_time(self, payload_bytes: usize) -> Duration {
-        let duration = RateLimit::new(self.capacity / 4, 0).get_duration(payload_bytes);
+        let duration = RateLimit::new(SENDING_BYTES_PER_S, 0).get_duration(payload_bytes);
         duration.min(self.base_timeout / 8)
     }
 
@@ -81,38 +85,39 @@ impl RelayLimits {
         self.base_timeout / 24
     }
 
-    /// The cost per second that a leader must serve while a batch of `cost` waits: 1.67 MB/s, and down to
-    /// 1.07 MB/s for a large batch, because a block without room for it can be half empty.
-    ///
-    /// The smallest payload window and the shortest pipeline both complete once per T / 2 (L6). A leader that `is_recovering`
-    /// from a failed term shares its link with that term's backlog, so the rate is halved.
-    pub fn get_service_rate(self, cost: usize, is_recovering: bool) -> RateLimit {
+    /// The cost per second that a leader must serve while a batch of `cost` waits: the smallest window of payload
+    /// and of views (L6), once per `finality_delay`. A block without room for a large batch can be half empty.
+    pub fn get_service_rate(self, cost: usize, finality_delay: Duration) -> RateLimit {
         let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
         let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(2 * MIN_FULL_BUDGET_BYTES);
-        let window_rate = window_cost as f64 / self.max_service_lag().as_secs_f64();
-        let rate = (self.capacity / 6).min(window_rate as u64);
-        let divisor = if is_recovering { 2 } else { 1 };
-        RateLimit::new(rate / divisor, 0)
+        let cycle = finality_delay.max(self.max_service_lag());
+        let rate = (window_cost as f64 / cycle.as_secs_f64()) as u64;
+        RateLimit::new(rate.min(self.max_chain_rate / 6), 0)
     }
 
     /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.
     pub fn witness_count(self) -> usize {
         let count = MAX_WITNESS_COUNT.min(self.validator_count.isqrt() + 2);
-        count.min(self.validator_count.div_ceil(3)) as usize
+        count.min(self.validator_count.div_ceil(3))
     }
 
-    /// The own batches that get witnesses: 83 KB/s, whose copies take C / 10.
-    pub fn witnessed_bytes(self) -> RateLimit {
-        self.build_limit(self.capacity / 10 / self.witness_count() as u64, 1.0)
+    /// The own batches that get witnesses: 83 KB/s, and after a verdict as much more as the chain carries.
+    pub fn get_witnessed_bytes(self, has_verdict: bool) -> RateLimit {
+        let extra_rate = self.chain_rate * u64::from(has_verdict);
+        self.build_limit(
+            COPY_BYTES_PER_S.min(self.max_chain_rate / 10) / self.witness_count() as u64
+                + extra_rate,
+            1.0,
+        )
     }
 
     /// The size up to which several withheld batches share a broadcast: 4 KB.
     pub fn broadcast_size_bytes(self) -> usize {
-        self.equal_share().burst as usize / 10
+        self.small_batch_bytes() / 10
     }
 
     /// The copies of a broadcast batch: 5 MB/s.
     pub fn broadcast_bytes(self) -> RateLimit {
-        self.build_limit(self.capacity / 2, 0.02)
+        self.build_limit(self.peer_budget() / 2, 0.02)
     }
 }

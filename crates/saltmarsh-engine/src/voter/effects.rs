@@ -107,7 +107,7 @@ impl Voter {
         self.output.should_wake_relay |=
             (channel.leader, channel.probable_successor) != (leader, successor);
         (channel.leader, channel.probable_successor) = (leader, successor);
-        channel.accusers = consensus.list_accusing_peers();
+        channel.suspecting_peers = consensus.list_accusing_peers();
         channel.timeout = consensus.get_service_timeout();
         let term_start = layout.get_term_start(consensus.view());
         let targets = Vec::from_iter(leader.map(|leader| (term_start, leader)));

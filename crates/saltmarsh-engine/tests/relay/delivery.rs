@@ -31,7 +31,7 @@ fn leader_and_twelve_witnesses_get_each_batch_and_everyone_gets_a_single_one() {
 #[test]
 fn only_peers_that_do_not_suspect_the_leader_are_witnesses() {
     let mut network = Network::new(151);
-    network.nodes[5].channel.lock().accusers = (1..=75).map(ValidatorIndex).collect();
+    network.nodes[5].channel.lock().suspecting_peers = (1..=75).map(ValidatorIndex).collect();
     let [batch, _] = [(); 2].map(|()| network.submit_batch(5, 0, 1));
     network.run_for(100);
     let recipients = network.list_recipients(&batch);

@@ -4,19 +4,22 @@
 //! No thread holds the lock while it verifies signatures.
 
 mod capacity;
+mod entries;
 mod governance;
+mod pending;
 mod pool;
 mod selection;
 
+use std::collections::BTreeSet;
 use std::slice::from_ref;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use saltmarsh_types::{Batch, BatchKey, Digest, NOMINAL_BLOCK_INTERVAL_MS, View};
 
-pub(crate) use capacity::get_weight;
-pub use capacity::{COST_PER_TRANSFER, MempoolLimits, QueueSize};
+pub use capacity::{COST_PER_TRANSFER, MempoolLimits, QueueSize, compute_fair_share};
+pub use pending::{PendingBatch, PendingChanges};
 use pool::Pool;
-pub use pool::{Need, PendingBatch, Source};
+pub use pool::{Need, Source};
 use selection::Selector;
 
 use crate::admission::is_governance;
@@ -68,6 +71,8 @@ pub struct MempoolStatistics {
     pub batch_count: usize,
     pub ingress: QueueSize,
     pub forwarded: QueueSize,
+    /// The part of `ingress` that is pending.
+    pub pending_ingress: QueueSize,
     /// The batches of both queues that a child of the tip can contain, except governance batches.
     pub eligible: QueueSize,
 }
@@ -187,7 +192,7 @@ impl Mempool {
     /// Call it after every executed block, term change and finalization. It takes constant time if
     /// nothing changed. An unknown `tip` means the finalized block.
     pub fn set_tip(&self, ledger: &Ledger, tip: &Digest) {
-        self.pool.lock().update_chain(ledger, tip);
+        self.pool.lock().entries.update_chain(ledger, tip);
     }
 
     /// Whether the batches that a child of `parent` can contain fill a block of `max_payload_bytes`,
@@ -199,7 +204,7 @@ impl Mempool {
         max_payload_bytes: usize,
     ) -> bool {
         let mut pool = self.pool.lock();
-        pool.update_chain(ledger, parent);
+        pool.entries.update_chain(ledger, parent);
         pool.has_full_block(max_payload_bytes)
     }
 
@@ -208,39 +213,36 @@ impl Mempool {
         self.pool.lock().has_full_block(max_payload_bytes)
     }
 
-    /// Makes any pending batches count as a full block, until the next block is built here.
-    fn mark_overdue(&self) {
-        self.pool.lock().is_overdue = true;
+    /// While `limit` is set, a client's batch is refused if its participant has its
+    /// [share](compute_fair_share) of that cost pending.
+    pub fn set_ingress_limit(&self, limit: Option<usize>) {
+        self.pool.lock().ingress_limit = limit;
     }
 
     /// Whether a batch with `key` is held.
     pub fn contains_batch(&self, key: &BatchKey) -> bool {
-        self.pool.lock().contains_batch(key)
-    }
-
-    pub fn find_pending(&self, key: &BatchKey) -> Option<PendingBatch> {
-        self.pool.lock().find_pending(key).cloned()
+        self.pool.lock().find_held(key).is_some()
     }
 
     pub fn is_pending(&self, key: &BatchKey) -> bool {
-        self.pool.lock().find_pending(key).is_some()
+        self.pool.lock().is_pending(key)
     }
 
-    /// Returns the pending batches in order of arrival.
-    pub fn list_pending(&self) -> Vec<PendingBatch> {
-        self.pool.lock().list_pending()
+    /// Returns how the pending batches have changed since the previous call.
+    pub fn take_changes(&self) -> PendingChanges {
+        self.pool.lock().entries.totals.pending.take_changes()
     }
 
-    /// Returns the pending batches that clients have submitted since the previous call.
-    pub fn take_submissions(&self) -> Vec<PendingBatch> {
-        self.pool.lock().take_submissions()
+    /// Returns the pending batches that [`Self::take_changes`] has reported, in order of arrival.
+    pub fn list_reported(&self) -> Vec<PendingBatch> {
+        self.pool.lock().entries.totals.pending.list_reported()
     }
 
     pub fn get_statistics(&self) -> MempoolStatistics {
         self.pool.lock().get_statistics()
     }
 
-    /// Offers the batches that a child of `parent` can contain to `add_batch`, in order of priority.
+    /// Offers the batches for a child of `parent` to `add_batch`, in order of priority.
     /// It returns whether it took the batch.
     pub(crate) fn fill_block(
         &self,
@@ -251,47 +253,71 @@ impl Mempool {
         max_payload_bytes: usize,
         mut add_batch: impl FnMut(&VerifiedBatch) -> bool,
     ) {
-        let mut pool = self.pool.lock();
-        pool.update_chain(ledger, &parent.digest);
-        pool.is_overdue = false;
-        let mut candidates = pool.list_pending();
-        drop(pool);
-        // The timestamp can be behind the clock.
-        let arrival_times_ms = candidates.iter().map(|candidate| candidate.arrival_ms);
-        let now_ms = arrival_times_ms.fold(timestamp_ms, Ord::max);
+        let block_timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
         // A batch that is invalid at this time must not end the round of the others.
-        let timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
-        candidates.retain(|candidate| {
-            parent
-                .parameters()
-                .get_validity_range(&candidate.batch().key().id)
-                .contains(&timestamp_ms)
+        let is_valid = |candidate: &PendingBatch| {
+            let id = candidate.batch().key().id;
+            let range = parent.parameters().get_validity_range(&id);
+            range.contains(&block_timestamp_ms)
+        };
+        let mut pool = self.pool.lock();
+        pool.entries.update_chain(ledger, &parent.digest);
+        let pending = &pool.entries.totals.pending;
+        let mut block_size = QueueSize {
+            transfer_count: parent.validator_set.get_max_block_transfers(),
+            size_bytes: max_payload_bytes,
+        };
+        let priority_batches = Vec::from_iter(
+            (pending.priority_indexes.iter())
+                .map(|index| pending.by_arrival[index].clone())
+                .filter(is_valid),
+        );
+        // The timestamp can be behind the clock.
+        let latest = pending.by_arrival.values().next_back();
+        let now_ms = timestamp_ms.max(latest.map_or(0, |batch| batch.arrival_ms));
+        let added_indexes = MutexGuard::unlocked(&mut pool, || {
+            add_priority_batches(parent, priority_batches, &mut block_size, &mut add_batch)
         });
-        // A stolen key's batches must not delay its suspension. Only one per participant has priority.
-        let mut suspended = foldhash::HashSet::default();
-        candidates.retain(|candidate| {
-            let target = parent.registry.find_suspension_target(candidate.batch());
-            !target.is_some_and(|target| {
-                !suspended.contains(&target)
-                    && add_batch(&candidate.verified)
-                    && suspended.insert(target)
-            })
-        });
-        let candidate_count = candidates
-            .iter()
-            .filter(|candidate| !is_governance(candidate.batch()))
-            .count();
-        let omitted =
-            self.selector
-                .lock()
-                .fill_block(candidates, view, max_payload_bytes, add_batch);
+        let selection = self.selector.lock().select_batches(
+            &pool.entries.totals.pending,
+            view,
+            block_size,
+            |candidate| is_valid(candidate) && !added_indexes.contains(&candidate.index),
+        );
         let overdue_age_ms = parent.parameters().view_timeout_ms / OVERDUE_AGE_DIVISOR;
-        if omitted.len() < candidate_count
-            && omitted
-                .iter()
-                .any(|batch| batch.arrival_ms + overdue_age_ms <= now_ms)
-        {
-            self.mark_overdue();
+        pool.is_overdue = !selection.batches.is_empty()
+            && (selection.omitted_arrival_ms).is_some_and(|time| time + overdue_age_ms <= now_ms);
+        drop(pool);
+        for batch in &selection.batches {
+            add_batch(batch);
         }
     }
+}
+
+/// Offers suspensions and then governance batches to `add_batch`. Subtracts those that it takes from
+/// `block_size`, and returns their indexes.
+fn add_priority_batches(
+    parent: &BlockState,
+    mut candidates: Vec<PendingBatch>,
+    block_size: &mut QueueSize,
+    mut add_batch: impl FnMut(&VerifiedBatch) -> bool,
+) -> BTreeSet<u64> {
+    let (mut added_indexes, mut suspended) = (BTreeSet::new(), BTreeSet::new());
+    candidates.sort_by_key(|candidate| is_governance(candidate.batch()));
+    for candidate in candidates {
+        // A stolen key's batches must not delay its suspension. Only one per participant has priority.
+        let target = parent.registry.find_suspension_target(candidate.batch());
+        let has_priority = is_governance(candidate.batch())
+            || target.is_some_and(|target| !suspended.contains(&target));
+        if has_priority && add_batch(&candidate.verified) {
+            suspended.extend(target);
+            added_indexes.insert(candidate.index);
+            // Governance batches are outside the byte budget.
+            *block_size -= QueueSize {
+                size_bytes: target.map_or(0, |_| candidate.size.size_bytes),
+                ..candidate.size
+            };
+        }
+    }
+    added_indexes
 }

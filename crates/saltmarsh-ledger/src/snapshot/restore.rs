@@ -94,7 +94,6 @@ fn decode_state(
         state_root: manifest.compute_summary().compute_root().into(),
     });
     Ok(BlockState {
-        executed_weight: header.total_transfer_count,
         header,
         digest,
         history,

@@ -213,46 +213,54 @@ fn large_batch_does_not_wait_for_the_backlog_of_another_participant() {
 }
 
 #[test]
-fn refuses_only_a_participant_whose_batch_has_waited_for_twelve_blocks() {
+fn ingress_limit_refuses_the_heaviest_participant_first() {
     let mut fixture = Fixture::default();
     let mempool = fixture.create_mempool();
-    let waiting = fixture.submit_sized_batch(&mempool, 0, 1);
+    let backlog = [(); 10].map(|()| fixture.submit_sized_batch(&mempool, 0, 100));
+    fixture.submit_sized_batch(&mempool, 1, 100);
+    let check_signers = |fixture: &Fixture| {
+        [0, 1].map(|signer| mempool.check_submission(&fixture.sign_sized_batch(signer, 1)))
+    };
+    assert_eq!(check_signers(&fixture), [Ok(None), Ok(None)]);
+    mempool.set_ingress_limit(Some(8 * QueueSize::from_batch(&backlog[0]).cost()));
     let expected = SubmitError::Overloaded {
         cause: RefusalCause::Saturated,
         retry_after_ms: 400,
     };
-    for _ in 0..13 {
-        assert_eq!(
-            mempool.check_submission(&fixture.sign_sized_batch(0, 1)),
-            Ok(None)
-        );
-        fixture.finalize_batches(&[fixture.sign_sized_batch(1, 4000)]);
-        mempool.set_tip(&fixture.ledger, &fixture.get_head());
-    }
-    assert_eq!(
-        mempool.check_submission(&fixture.sign_sized_batch(0, 1)),
-        Err(expected.clone())
-    );
-    assert_eq!(
-        mempool.check_submission(&fixture.sign_sized_batch(1, 1)),
-        Ok(None)
-    );
+    assert_eq!(check_signers(&fixture), [Err(expected), Ok(None)]);
     let batch = fixture.sign_sized_batch(0, 1);
     assert_eq!(
         receive_batch(&fixture, &mempool, &batch, Source::Peer),
-        Err(expected)
-    );
-    assert_eq!(
-        receive_batch(&fixture, &mempool, &batch, Source::PeerOfLeader),
         Ok(Admission::Inserted)
     );
 
-    fixture.finalize_batches(&[waiting]);
-    mempool.set_tip(&fixture.ledger, &fixture.get_head());
-    assert_eq!(
-        mempool.check_submission(&fixture.sign_sized_batch(0, 1)),
-        Ok(None)
-    );
+    // A block frees the share before it is final.
+    let tip = fixture.extend_chain(&fixture.get_head(), &backlog[..7]);
+    mempool.set_tip(&fixture.ledger, &tip.digest);
+    assert_eq!(check_signers(&fixture), [Ok(None), Ok(None)]);
+}
+
+#[test]
+fn changes_keep_a_copy_of_the_pending_batches_current_across_a_fork() {
+    let mut fixture = Fixture::default();
+    let (mempool, genesis) = (fixture.create_mempool(), fixture.get_head());
+    let take_keys = || {
+        let changes = mempool.take_changes();
+        let added = changes.restored.iter().chain(&changes.inserted);
+        let added_keys = Vec::from_iter(added.map(|pending| pending.batch().key()));
+        (changes.removed, added_keys, changes.executed_ingress_cost)
+    };
+    let reported = fixture.submit_sized_batch(&mempool, 0, 100);
+    assert_eq!(take_keys(), (vec![], vec![reported.key()], 0));
+    let unreported = fixture.submit_sized_batch(&mempool, 0, 100);
+    assert_eq!(mempool.list_reported().len(), 1);
+    let (keys, cost) = (vec![reported.key(), unreported.key()], 200 * 40);
+    let tip = fixture.extend_chain(&genesis, &[reported, unreported]);
+    mempool.set_tip(&fixture.ledger, &tip.digest);
+    assert_eq!(take_keys(), (keys[..1].to_vec(), vec![], cost));
+    mempool.set_tip(&fixture.ledger, &genesis);
+    assert_eq!(take_keys(), (vec![], keys, 0));
+    assert_eq!(take_keys(), (vec![], vec![], 0));
 }
 
 fn receive_batch(
@@ -314,7 +322,7 @@ fn batch_that_no_block_can_contain_is_no_backlog() {
         let batch = fixture.sign_sized_batch(0, 4000);
         fixture.now_ms = now_ms;
         assert_eq!(
-            receive_batch(&fixture, &mempool, &batch, Source::PeerOfLeader).is_ok(),
+            receive_batch(&fixture, &mempool, &batch, Source::Peer).is_ok(),
             is_kept
         );
         assert!(!mempool.has_full_block(&fixture.ledger, &parent, usize::MAX));
@@ -330,7 +338,7 @@ fn full_queue_of_peers_batches_evicts_those_of_the_heaviest_participant() {
             &fixture,
             &mempool,
             &fixture.sign_sized_batch(signer, transfer_count),
-            Source::PeerOfLeader,
+            Source::Peer,
         )
         .is_ok()
     };

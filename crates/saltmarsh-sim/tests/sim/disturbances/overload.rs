@@ -93,9 +93,7 @@ fn does_backlog_end_term(seed: u64, relay_delay: Duration) -> bool {
     is_suspected && get_term(&cluster) != initial_term
 }
 
-/// `journal/bug-backlog-with-late-batch-threads.md` describes this failure.
 #[test]
-#[should_panic(expected = "an honest term ends for censorship")]
 fn backlog_with_late_batch_threads_replaces_no_honest_leader() {
     for seed in 8..10 {
         assert!(!does_backlog_end_term(seed, Duration::ZERO), "seed {seed}");

@@ -173,7 +173,7 @@ fn overload_on_narrow_links_replaces_no_honest_leader() {
 }
 
 #[test]
-#[should_panic(expected = "unacknowledged_count")]
+#[should_panic(expected = "the latency exceeds its bounds")]
 fn twenty_padders_starve_no_participant_at_the_full_load() {
     assert_within_latency_bounds("many-padders --validators 16 --duration-s 25 --padding-factor 2");
 }
