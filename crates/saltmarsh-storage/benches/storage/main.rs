@@ -1,7 +1,10 @@
 //! Measures the WAL and the block store on the disk of the temporary directory.
 //!
-//! Usage: `cargo bench -p saltmarsh-storage -- BLOCK_COUNT BATCHES_PER_BLOCK BLOCKS_PER_FLUSH`.
-//! A batch has 40 transfers with references, and a certificate has 101 signatures.
+//! Usage: `cargo bench -p saltmarsh-storage -- BLOCK_COUNT BATCHES_PER_BLOCK BLOCKS_PER_FLUSH
+//! TRANSFERS_PER_BATCH`. Transfers have random accounts and references, and a certificate has 101
+//! signatures.
+
+mod background;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -10,12 +13,16 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use saltmarsh_crypto::merkle::Frontier;
-use saltmarsh_storage::{BlockStore, DiskFileSystem, FileSystem, Result, Wal};
+use saltmarsh_crypto::hash_bytes;
+use saltmarsh_crypto::merkle::{Frontier, compute_root};
+use saltmarsh_storage::{
+    BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, IndexWindow, Result, Wal,
+};
 use saltmarsh_types::testing::{TestConfig, TestNetwork, build_batch_id, build_transfer};
 use saltmarsh_types::*;
 
 const SIGNATURE_BYTES: usize = 666;
+const ACCOUNT_COUNT: u32 = 2_000_000;
 const QUORUM: u16 = 101;
 const BLOCK_INTERVAL_MS: u64 = 400;
 
@@ -44,6 +51,12 @@ impl Timings {
         result
     }
 
+    fn print_cost(&self, name: &str, transfer_count: u64) {
+        let [cpu_ns, elapsed_ns] = [self.cpu_time, self.latencies.iter().sum()]
+            .map(|time| time.as_nanos() / u128::from(transfer_count.max(1)));
+        println!("{name:<20} per transfer: cpu {cpu_ns} ns, elapsed {elapsed_ns} ns");
+    }
+
     fn print_summary(mut self, name: &str) {
         self.latencies.sort_unstable();
         let count = self.latencies.len();
@@ -62,14 +75,25 @@ fn build_key(timestamp_ms: u64, sequence: u64) -> BatchKey {
     }
 }
 
-fn build_child(parent: &ExecutedBlock, history_root: Digest, batch_count: u64) -> ExecutedBlock {
+fn build_child(
+    parent: &ExecutedBlock,
+    history_root: Digest,
+    batch_count: u64,
+    batch_size: u64,
+) -> ExecutedBlock {
     let timestamp_ms = parent.header.timestamp_ms + BLOCK_INTERVAL_MS;
-    let transfer = Transfer {
-        reference: Some(Reference::default()),
-        ..build_transfer(1_000_000, 1_500_000, 5000)
+    let mut random = ChaCha8Rng::seed_from_u64(timestamp_ms);
+    let mut build_random_transfer = || {
+        let [payer, payee] = [(); 2].map(|()| random.random_range(0..ACCOUNT_COUNT));
+        let reference = Reference::from_slice(&random.random::<[u8; 16]>());
+        Transfer {
+            reference: Some(reference.expect("any 16 bytes are a reference")),
+            ..build_transfer(payer, payee, 5000)
+        }
     };
-    let content = BatchContent::Transfers(vec![transfer; 40]);
     let build_batch = |sequence| {
+        let transfers = (0..batch_size).map(|_| build_random_transfer());
+        let content = BatchContent::Transfers(transfers.collect());
         Batch::assemble(build_key(timestamp_ms, sequence), &content, |_| {
             vec![1; SIGNATURE_BYTES].into()
         })
@@ -78,7 +102,7 @@ fn build_child(parent: &ExecutedBlock, history_root: Digest, batch_count: u64) -
     let batches: Vec<_> = (0..batch_count).map(build_batch).collect();
     let (payload, outcomes) = (
         encode_payload(&batches),
-        vec![Outcome::Settled; batches.len() * 40],
+        vec![Outcome::Settled; batches.len() * batch_size as usize],
     );
     let header = Header {
         height: parent.header.height.next(),
@@ -86,7 +110,10 @@ fn build_child(parent: &ExecutedBlock, history_root: Digest, batch_count: u64) -
         timestamp_ms,
         history_root,
         payload_size: payload.len() as u32,
+        payload_digest: hash_bytes(&payload),
         receipt_count: outcomes.len() as u32,
+        receipts_root: compute_root(&hash_receipts(&batches, &outcomes)),
+        total_transfer_count: parent.header.total_transfer_count + outcomes.len() as u64,
         ..parent.header.clone()
     };
     ExecutedBlock {
@@ -168,12 +195,16 @@ fn measure_reads(
 
 fn main() -> Result<()> {
     let mut arguments = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
-    let [block_count, batch_count, blocks_per_flush] =
-        [9000, 100, 8].map(|default| arguments.next().unwrap_or(default));
+    let [block_count, batch_count, blocks_per_flush, batch_size] =
+        [9000, 100, 8, 40].map(|default| arguments.next().unwrap_or(default));
     let data_directory = tempfile::tempdir().expect("the temporary directory is writable");
     let file_system: Arc<dyn FileSystem> = Arc::new(DiskFileSystem::open(&data_directory)?);
     let genesis = TestNetwork::new(&TestConfig::default()).genesis;
-    let open_store = || BlockStore::open(file_system.clone(), &genesis, Default::default());
+    let config = BlockStoreConfig {
+        has_archive: true,
+        ..BlockStoreConfig::default()
+    };
+    let open_store = || BlockStore::open(file_system.clone(), &genesis, config);
 
     let mut store = open_store()?;
     let (mut block, mut frontier, mut payload_bytes) =
@@ -181,7 +212,12 @@ fn main() -> Result<()> {
     let [mut flushes, mut opens] = std::array::from_fn(|_| Timings::default());
     for height in 1..=block_count {
         frontier.push(hash_history_leaf(&block.digest));
-        block = Arc::new(build_child(&block, frontier.root(), batch_count));
+        block = Arc::new(build_child(
+            &block,
+            frontier.root(),
+            batch_count,
+            batch_size,
+        ));
         payload_bytes += block.payload.len();
         store.append_blocks(std::slice::from_ref(&block), None)?;
         if height % blocks_per_flush == 0 || height == block_count {
@@ -189,6 +225,7 @@ fn main() -> Result<()> {
             flushes.measure_call(|| store.flush())?;
         }
     }
+    flushes.print_cost("flush", block.header.total_transfer_count);
     flushes.print_summary(&format!("flush of {blocks_per_flush}"));
     let [total_bytes, certificate_bytes] =
         ["", "finalizations"].map(|name| get_allocated_bytes(&data_directory.path().join(name)));
@@ -220,5 +257,8 @@ fn main() -> Result<()> {
             .find_batch(build_key(header.timestamp_ms, batch_count), heights)?
             .is_available())
     })?;
+    if block_count >= IndexWindow::BLOCK_COUNT && batch_count > 0 {
+        background::measure_background_work(&store)?;
+    }
     measure_wal(&file_system)
 }
