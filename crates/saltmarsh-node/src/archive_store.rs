@@ -254,6 +254,18 @@ impl ObjectStore for ArchiveStore {
         Ok(contents)
     }
 
+    fn run_requests(&self, requests: &mut [&mut (dyn FnMut() + Send)]) {
+        let Some((last, others)) = requests.split_last_mut() else {
+            return;
+        };
+        std::thread::scope(|scope| {
+            for request in others {
+                scope.spawn(request);
+            }
+            last();
+        });
+    }
+
     fn write_object(&self, name: &str, contents: Bytes) -> Result<(), StorageError> {
         let (path, timeout) = (self.get_path(name), compute_timeout(contents.len()));
         self.run_request(name, timeout, async {

@@ -87,6 +87,28 @@ impl WindowObjects {
         Self { objects, records }
     }
 
+    /// Calls `request` for each of `items` through [`ObjectStore::run_requests`].
+    pub fn map_requests<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        request: impl Fn(&T) -> R + Sync,
+    ) -> Vec<R> {
+        let (mut results, request) = (Vec::from_iter(items.iter().map(|_| None)), &request);
+        let slots = items.iter().zip(&mut results);
+        let mut tasks =
+            Vec::from_iter(slots.map(|(item, result)| move || *result = Some(request(item))));
+        let mut requests = Vec::from_iter(
+            tasks
+                .iter_mut()
+                .map(|task| task as &mut (dyn FnMut() + Send)),
+        );
+        self.objects.run_requests(&mut requests);
+        let results = results.into_iter();
+        results
+            .map(|result| result.expect("every request has run"))
+            .collect()
+    }
+
     /// Returns the full names of the object or directory `name`, in the order of reads.
     pub fn list_full_names(&self, name: &str) -> Vec<String> {
         let window = name.split('/').next().and_then(parse_directory);

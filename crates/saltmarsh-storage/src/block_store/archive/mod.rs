@@ -53,6 +53,11 @@ pub trait ObjectStore: Send + Sync {
     /// subdirectories with size 0. The root is `""`.
     fn list_directory(&self, directory: &str) -> Result<BTreeMap<String, u64>>;
 
+    /// Runs all `requests` to this store. A store with a long round trip runs them in parallel.
+    fn run_requests(&self, requests: &mut [&mut (dyn FnMut() + Send)]) {
+        requests.iter_mut().for_each(|request| request());
+    }
+
     /// Returns a text that changes exactly when the operator configures another location.
     fn get_location(&self) -> &str {
         ""

@@ -23,6 +23,9 @@ pub(super) const FINALIZATION_SUFFIX: &str = ".finalization";
 pub(super) const TRANSITION_SUFFIX: &str = ".transition";
 /// Release 0.4.0 has replaced the certificates of reversed blocks with this text.
 const TOMBSTONE: &[u8] = b"SM3:REVERSED";
+/// The objects of blocks that are uploaded, or read back, at once. One at a time is too slow for a
+/// remote store under a load of 20 MB/s.
+pub(super) const MAX_PARALLEL_OBJECTS: usize = 4;
 /// Exceeds every valid object. A larger one is cut off, which makes it corrupt. The largest is the
 /// metadata of a window whose blocks are full of batches of one transfer.
 pub const MAX_OBJECT_BYTES: u64 =
@@ -98,6 +101,8 @@ pub struct ArchiveWindow {
     object_sizes: BTreeMap<String, u64>,
     /// The objects that have the height that was read last, by full name.
     cached_objects: BTreeMap<String, (Range<u64>, CachedObject)>,
+    /// The results of [`Self::prefetch_blocks`] that are not yet in `cached_objects`, by full name.
+    prefetched_objects: BTreeMap<String, Result<Option<Bytes>>>,
     /// Further sources of [`Self::find_block`] and [`Self::find_header`].
     earlier_windows: Vec<Self>,
 }
@@ -135,6 +140,7 @@ impl ArchiveWindow {
                 .map(|(name, size_bytes)| (format!("{directory}/{name}"), size_bytes))
                 .collect(),
             cached_objects: BTreeMap::new(),
+            prefetched_objects: BTreeMap::new(),
             earlier_windows: Vec::new(),
         })
     }
@@ -224,6 +230,26 @@ impl ArchiveWindow {
             };
         }
         Ok(result)
+    }
+
+    /// Reads the first objects with the blocks at the nonempty `heights` in parallel, unless the
+    /// first one has been read. The caller then reads those blocks in ascending order.
+    pub(super) fn prefetch_blocks(&mut self, metadata: &Metadata, mut heights: Range<u64>) {
+        let mut names = Vec::new();
+        while !heights.is_empty() && names.len() < MAX_PARALLEL_OBJECTS {
+            let object_heights = metadata.locate_block(heights.start).object_heights;
+            let name = get_object_name(&object_heights, BLOCKS_SUFFIX);
+            if self.cached_objects.contains_key(&name)
+                || self.prefetched_objects.contains_key(&name)
+            {
+                break;
+            }
+            names.push(name);
+            heights.start = object_heights.end;
+        }
+        let results = (self.objects).map_requests(&names, |name| self.read_object(name));
+        self.prefetched_objects
+            .extend(names.into_iter().zip(results));
     }
 
     /// Returns the result of [`Metadata::decode_block`] for `height`.
@@ -323,7 +349,8 @@ impl ArchiveWindow {
         let name = get_object_name(heights, suffix);
         let mut contents = self.get_cached_object(heights, suffix).contents.clone();
         if contents.is_none() {
-            contents = match self.read_object(&name) {
+            let prefetched = self.prefetched_objects.remove(&name);
+            contents = match prefetched.unwrap_or_else(|| self.read_object(&name)) {
                 Err(StorageError::Archive { reason, .. }) => Some(Err(reason)),
                 result => result?.map(Ok),
             };
@@ -388,12 +415,21 @@ impl ArchiveWindow {
             .transpose()
     }
 
-    pub(super) fn write_object(&mut self, name: &str, contents: Bytes) -> Result<()> {
-        self.cached_objects.remove(name);
-        let size_bytes = contents.len() as u64;
-        self.objects.write_object(name, contents)?;
-        self.object_sizes.insert(name.to_owned(), size_bytes);
-        Ok(())
+    /// Writes each pair of a name and its contents, in any order.
+    pub(super) fn write_objects(&mut self, objects: &[(String, Bytes)]) -> Result<()> {
+        let store = &self.objects;
+        let results = store.map_requests(objects, |(name, contents)| {
+            store.write_object(name, contents.clone())
+        });
+        for ((name, contents), result) in objects.iter().zip(&results) {
+            self.cached_objects.remove(name);
+            self.prefetched_objects.remove(name);
+            if result.is_ok() {
+                self.object_sizes
+                    .insert(name.clone(), contents.len() as u64);
+            }
+        }
+        results.into_iter().collect()
     }
 }
 

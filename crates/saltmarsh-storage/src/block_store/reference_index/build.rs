@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use saltmarsh_types::{BatchContent, Height, Transfer};
+use saltmarsh_types::{Batch, BatchContent, Height, Transfer};
 
 use super::pages::{RunFile, RunWriter, get_temporary_path};
 use super::{DIRECTORY, FAN_OUT_BITS, Run, RunError, compute_fingerprint, convert_to_option};
@@ -126,14 +126,27 @@ impl<F: FnMut() -> bool> IndexBuilder<'_, F> {
         let mut entries = Vec::new();
         for height in run.heights() {
             self.check_cancellation()?;
+            let mut add_content = |content: &BatchContent| {
+                let references = content
+                    .transfers()
+                    .iter()
+                    .flat_map(Transfer::list_references);
+                let fingerprints = references.map(compute_fingerprint);
+                entries
+                    .extend(fingerprints.map(|fingerprint| run.encode_entry(fingerprint, height)));
+            };
+            // Reading and decoding a block costs more than indexing it.
+            if self.store.is_block_in_memory(Height(height)) {
+                let block = self.store.get_uncached_block(Height(height))?.into_option();
+                let batches = &block.ok_or(RunError::Unavailable)?.batches;
+                batches.iter().map(Batch::content).for_each(add_content);
+                continue;
+            }
             let encoding = self.store.get_encoded_block(Height(height))?.into_option();
             let Some(Ok((contents, _))) = encoding.map(decode_contents) else {
                 return Err(RunError::Unavailable);
             };
-            let transfers = contents.iter().flat_map(BatchContent::transfers);
-            for reference in transfers.flat_map(Transfer::list_references) {
-                entries.push(run.encode_entry(compute_fingerprint(reference), height));
-            }
+            contents.iter().for_each(&mut add_content);
         }
         entries.sort_unstable();
         entries.dedup();

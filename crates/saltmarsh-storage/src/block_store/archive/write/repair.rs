@@ -50,9 +50,12 @@ impl Upload {
             let Lookup::Available(metadata) = convert_to_lookup(metadata)? else {
                 continue;
             };
-            for height in clip_ranges(heights, &range).into_iter().flatten() {
-                if self.is_block_readable(&metadata, height)? {
-                    unreadable_heights.remove(get_unit_range(height));
+            for part in clip_ranges(heights, &range) {
+                for height in part.clone() {
+                    self.window.prefetch_blocks(&metadata, height..part.end);
+                    if self.is_block_readable(&metadata, height)? {
+                        unreadable_heights.remove(get_unit_range(height));
+                    }
                 }
             }
         }

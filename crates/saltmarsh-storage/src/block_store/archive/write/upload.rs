@@ -13,7 +13,7 @@ use crate::block_store::archive::catalog::{Catalog, CatalogSummary, Outlier};
 use crate::block_store::archive::identity::Identity;
 use crate::block_store::archive::metadata::{BlockEntry, Metadata};
 use crate::block_store::archive::window::{
-    BLOCKS_SUFFIX, METADATA_SUFFIX, get_directory, get_object_name,
+    BLOCKS_SUFFIX, MAX_PARALLEL_OBJECTS, METADATA_SUFFIX, get_directory, get_object_name,
 };
 use crate::block_store::archive::{ArchiveWindow, get_window_heights};
 use crate::block_store::commit::{get_unit_range, subtract_ranges};
@@ -41,6 +41,8 @@ pub(super) struct Upload {
     /// Whether a listed object of blocks is accepted if it has the expected size.
     trusts_sizes: bool,
     is_chain_checked: bool,
+    /// Objects of blocks that are written together, and before their metadata.
+    queued_objects: Vec<(String, Bytes)>,
 }
 
 /// Returns `None` if the object store has failed.
@@ -71,6 +73,7 @@ impl Upload {
             should_verify: true,
             trusts_sizes: false,
             is_chain_checked: false,
+            queued_objects: Vec::new(),
         };
         upload.check_identity()?;
         Ok(upload)
@@ -226,6 +229,7 @@ impl Upload {
             }
             metadata.objects.push(blocks);
         }
+        self.write_queued_objects()?;
         let contents = metadata.to_bytes();
         catalog.summary.metadata_digest = hash_bytes(&contents);
         catalog.summary.metadata_bytes = contents.len() as u32;
@@ -327,6 +331,11 @@ impl Upload {
         Ok(())
     }
 
+    fn write_queued_objects(&mut self) -> Result<()> {
+        self.window
+            .write_objects(&std::mem::take(&mut self.queued_objects))
+    }
+
     pub fn store_object(&mut self, name: &str, contents: Vec<u8>) -> Result<()> {
         let contents = Bytes::from(contents);
         self.store_valid_object(name, contents.clone(), |stored| stored == contents)
@@ -358,7 +367,11 @@ impl Upload {
                 tracing::warn!(name, "replacing a damaged object in the archive");
             }
         }
-        self.window.write_object(name, contents)?;
+        self.queued_objects.push((name.to_owned(), contents));
+        let may_wait = !self.should_verify && name.ends_with(BLOCKS_SUFFIX);
+        if !may_wait || self.queued_objects.len() == MAX_PARALLEL_OBJECTS {
+            self.write_queued_objects()?;
+        }
         if !self.should_verify {
             return Ok(());
         }
