@@ -97,7 +97,7 @@ impl Dispatch {
                 }
             }
         }
-        if let Some(deadline) = state.dispatcher.get_deadline()
+        if let Some(deadline) = state.dispatcher.get_deadline(now)
             && deadline.max(now) < state.timer_deadline
         {
             state.timer_deadline = deadline.max(now);
@@ -223,7 +223,7 @@ async fn run_timer(dispatch: Weak<Dispatch>, deadline_change: Arc<Notify>) {
             if let Some(delay) = now.checked_sub(state.timer_deadline) {
                 dispatcher.record_timer_delay(delay);
             }
-            if dispatcher.get_deadline().is_some_and(|time| time <= now) {
+            if dispatcher.get_deadline(now).is_some_and(|time| time <= now) {
                 dispatcher.handle_timeout(now);
             }
             let members = (idle_check_at <= now).then(|| {
@@ -231,7 +231,7 @@ async fn run_timer(dispatch: Weak<Dispatch>, deadline_change: Arc<Notify>) {
                 dispatcher.list_members(now)
             });
             state.timer_deadline = idle_check_at
-                .min(dispatcher.get_deadline().unwrap_or(Time::MAX))
+                .min(dispatcher.get_deadline(now).unwrap_or(Time::MAX))
                 .max(now);
             (dispatch.created_at + state.timer_deadline, members)
         });

@@ -1,10 +1,8 @@
-//! Distinguishes a primary that drops batches, or withholds their acknowledgements, from a stall or
-//! a queue, which delays all batches in order (C3).
+//! Distinguishes a validator that drops batches from a stall or a queue, which delays all batches
+//! in order (C5).
 
 use std::collections::VecDeque;
 use std::time::Duration;
-
-use saltmarsh_types::ValidatorId;
 
 use crate::Time;
 
@@ -13,59 +11,44 @@ pub(crate) const ACKNOWLEDGEMENT_SPREAD: Duration = Duration::from_millis(100);
 /// Exceeds the difference between validators' delays in forwarding a batch to a leader.
 pub(crate) const REORDERING_MARGIN: Duration = Duration::from_millis(200);
 
+/// Knows up to which time of arrival at a validator all batches should have executed.
 #[derive(Default)]
-pub(crate) struct FaultDetector {
-    /// For recent executions, when the rest of the block is acknowledged, and when the batch was
-    /// sent. Both ascend.
-    recent_executions: VecDeque<(Time, Time)>,
-    /// The latest sending time among the executions that have left `recent_executions`.
-    executed_sent_at: Time,
-    /// The validator whose batch last needed a hedge, and when that batch was acknowledged.
-    last_miss: Option<(ValidatorId, Time)>,
+pub(crate) struct OvertakingDetector {
+    /// For recent executions, when the rest of the block is acknowledged, and the bound that
+    /// applies from then on. Both ascend.
+    recent_bounds: VecDeque<(Time, Time)>,
+    bound: Time,
 }
 
-impl FaultDetector {
-    pub fn record_execution(&mut self, now: Time, sent_at: Time) {
+impl OvertakingDetector {
+    /// Records an execution that overtakes the batches which arrived up to `bound`.
+    pub fn record_execution(&mut self, now: Time, bound: Time) {
         self.advance_time(now);
-        let latest = self.recent_executions.back();
-        if sent_at > latest.map_or(self.executed_sent_at, |&(_, sent_at)| sent_at) {
-            self.recent_executions
-                .push_back((now + ACKNOWLEDGEMENT_SPREAD, sent_at));
+        let effective_at = now + ACKNOWLEDGEMENT_SPREAD;
+        match self.recent_bounds.back_mut() {
+            Some(latest) if latest.0 == effective_at => latest.1 = latest.1.max(bound),
+            Some(latest) if latest.1 >= bound => {}
+            _ if self.bound >= bound => {}
+            _ => self.recent_bounds.push_back((effective_at, bound)),
         }
-    }
-
-    pub fn get_deadline(&self) -> Option<Time> {
-        self.recent_executions.front().map(|&(time, _)| time)
     }
 
     pub fn advance_time(&mut self, now: Time) {
-        while let Some(&(time, sent_at)) = self.recent_executions.front()
+        while let Some(&(time, bound)) = self.recent_bounds.front()
             && time <= now
         {
-            self.executed_sent_at = sent_at;
-            self.recent_executions.pop_front();
+            self.bound = bound;
+            self.recent_bounds.pop_front();
         }
     }
 
-    /// Whether a batch that was sent well after `sent_at` has executed.
-    pub fn is_overtaken(&self, sent_at: Time) -> bool {
-        sent_at + REORDERING_MARGIN <= self.executed_sent_at
-    }
-
-    /// Records that a batch was timely without the help of the backups.
-    pub fn record_delivery(&mut self) {
-        self.last_miss = None;
-    }
-
-    /// Records that a batch needed a hedge. Returns whether `validator` has now missed two in a row.
-    /// A previous miss after `independent_before` may have the same cause, and does not count.
-    pub fn record_miss(
-        &mut self,
-        now: Time,
-        validator: ValidatorId,
-        independent_before: Time,
-    ) -> bool {
-        let previous = self.last_miss.replace((validator, now));
-        previous.is_some_and(|(other, time)| other == validator && time <= independent_before)
+    /// Returns from when a batch that arrived at `arrival_at` is overtaken, if that is known.
+    pub fn get_overtaking_time(&self, arrival_at: Time) -> Option<Time> {
+        if arrival_at <= self.bound {
+            return Some(Time::ZERO);
+        }
+        let bounds = &self.recent_bounds;
+        let index = bounds.partition_point(|&(_, bound)| bound < arrival_at);
+        bounds.get(index).map(|&(time, _)| time)
     }
 }

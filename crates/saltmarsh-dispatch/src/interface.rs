@@ -7,6 +7,9 @@ use saltmarsh_types::{Height, ValidatorId};
 /// The time since an arbitrary origin. It never decreases from one call to the next.
 pub type Time = Duration;
 
+/// Exceeds the usual difference between two validators' times of finalizing a block.
+pub const COPY_ANSWER_DELAY: Duration = Duration::from_millis(150);
+
 #[derive(Debug, Clone, Default)]
 pub struct NetworkConfig {
     /// The validators that the client can contact.
@@ -19,7 +22,7 @@ pub struct NetworkConfig {
 }
 
 /// A later submission has a higher ID.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SubmissionId(pub(crate) u64);
 
 /// One request of a submission.
@@ -35,7 +38,7 @@ pub struct AttemptId {
 pub struct SubmissionRequest {
     /// `None` if only the status of a batch is requested.
     pub batch_size_bytes: Option<usize>,
-    /// A validator that gets the batch at once, unless it is known to be unhealthy, batches are late,
+    /// A validator that gets the copy of the batch, unless it is known to be unhealthy, batches are late,
     /// or it would exceed the limit of new connections.
     pub first_validator: Option<ValidatorId>,
 }
@@ -44,7 +47,8 @@ pub struct SubmissionRequest {
 pub enum Action {
     /// Sends the request, and waits for a terminal status and its proof.
     Submit(AttemptId),
-    /// Sends the batch, and waits for its acceptance only. The answer is [`Answer::NotFinal`].
+    /// Like `Submit`, but an execution is reported only after [`COPY_ANSWER_DELAY`]. So the primary's
+    /// answer normally comes first, and the client verifies only that one.
     Copy(AttemptId),
     Cancel(AttemptId),
     /// Asks whether the validator is ready. It must end in
@@ -52,7 +56,7 @@ pub enum Action {
     CheckHealth(ValidatorId),
 }
 
-/// The head of a successful response.
+/// A validator's statement that it has taken a request.
 #[derive(Debug, Clone, Copy)]
 pub struct Acceptance {
     pub finalized_height: Height,
@@ -62,8 +66,11 @@ pub struct Acceptance {
 /// How an attempt ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Answer {
-    /// The batch executed at this height. This ends the submission.
-    Executed(Height),
+    /// The batch executed, which ends the submission.
+    Executed {
+        /// Whether it was not final yet when the request arrived.
+        is_new: bool,
+    },
     /// The validator waited as long as it was asked to.
     NotFinal,
     /// The validator declined the request, and may accept it after `retry_delay`.

@@ -1,181 +1,119 @@
 //! The requests of one submission.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltmarsh_types::ValidatorId;
 
-use crate::{Acceptance, Action, AttemptId, SubmissionId, Time};
+use crate::{AttemptId, Time};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
-    /// The submission relies on this request, and replaces it if it ends without a result.
-    Main,
-    /// It may still deliver the result, but is not replaced.
-    Hedge,
-    /// It ends with the acceptance.
-    Copy,
-}
+/// C2: a batch has at most two attempts within this time.
+const ATTEMPT_WINDOW: Duration = Duration::from_secs(1);
+/// After this time, an open request may be repeated, because its validator may have evicted the batch.
+const ATTEMPT_LIFETIME: Duration = Duration::from_secs(3);
 
+/// The latest request of a submission to one validator.
+#[derive(Clone, Copy)]
 pub(crate) struct Attempt {
     pub id: AttemptId,
-    pub role: Role,
     pub sent_at: Time,
-    pub acceptance: Option<Acceptance>,
+    pub is_open: bool,
+    /// Whether the validator has accepted it while being ready.
+    pub is_accepted: bool,
+    /// Whether the retry budget has paid for it.
+    pub is_retry: bool,
+    pub excluded_until: Time,
 }
 
-impl Attempt {
-    /// Whether a validator that is ready has accepted the request.
-    pub fn is_accepted(&self) -> bool {
-        self.acceptance
-            .is_some_and(|acceptance| acceptance.is_ready)
-    }
-}
-
+/// What causes the next attempt of a submission. Each variant names its entry in one index.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Timer {
-    /// No main attempt starts before it expires.
-    Backoff,
-    Acceptance,
-    Finality,
-    /// The batch has waited at its validator for as long as at all earlier ones together.
-    Monitoring,
-}
-
-#[derive(Default)]
-struct Usage {
-    attempt_count: u32,
-    excluded_until: Time,
+pub(crate) enum Position {
+    /// It is between two positions.
+    Detached,
+    AwaitingPrimary,
+    Scheduled(Time),
+    Declined(Time),
+    /// It relies on this validator, whose queue has it under this time.
+    Queued(ValidatorId, Time),
 }
 
 pub(crate) struct Submission {
-    id: SubmissionId,
     pub started_at: Time,
-    /// The start of the latest attempt.
-    pub last_sent_at: Time,
     pub batch_size_bytes: Option<usize>,
-    /// Extends each timeout by the time to transmit this batch and those ahead of it.
-    pub transmission_time: Duration,
-    /// The open requests, oldest first. There is at most one per validator.
+    pub position: Position,
+    /// One per validator, oldest first.
     pub attempts: Vec<Attempt>,
-    usage: BTreeMap<ValidatorId, Usage>,
-    /// The number of main attempts to keep open while a report awaits confirmation.
-    pub report_parallelism: Option<usize>,
-    pub timer: Option<(Time, Timer)>,
-    /// The start of the first main attempt.
-    pub first_sent_at: Option<Time>,
-    pub is_copied: bool,
-    /// Whether any validator has accepted it while being ready.
-    pub is_accepted: bool,
+    /// When the attempt before the latest one started.
+    previous_sent_at: Option<Time>,
+    /// The validator on which it first relied.
+    pub first_validator: Option<ValidatorId>,
+    /// Its execution overtakes the batches that arrived at a validator up to this time.
+    pub overtaking_bound: Time,
     pub hedge_count: u32,
-    pub decline_count: u32,
+    /// The number of requests to keep open while a report awaits confirmation.
+    pub report_parallelism: Option<usize>,
 }
 
 impl Submission {
-    pub fn new(
-        id: SubmissionId,
-        started_at: Time,
-        batch_size_bytes: Option<usize>,
-        transmission_time: Duration,
-    ) -> Self {
+    pub fn new(started_at: Time, batch_size_bytes: Option<usize>) -> Self {
         Self {
-            id,
             started_at,
-            last_sent_at: started_at,
             batch_size_bytes,
-            transmission_time,
-            attempts: Vec::new(),
-            usage: BTreeMap::new(),
-            report_parallelism: None,
-            timer: None,
-            first_sent_at: None,
-            is_copied: false,
-            is_accepted: false,
+            position: Position::Detached,
+            attempts: Vec::with_capacity(1),
+            previous_sent_at: None,
+            first_validator: None,
+            overtaking_bound: Time::ZERO,
             hedge_count: 0,
-            decline_count: 0,
+            report_parallelism: None,
         }
     }
 
-    pub fn list_attempts(&self, role: Role) -> impl Iterator<Item = &Attempt> {
-        let attempts = self.attempts.iter();
-        attempts.filter(move |attempt| attempt.role == role)
+    /// Whether it collects statements. No validator owes it an execution, so its delay proves nothing.
+    pub fn is_query(&self) -> bool {
+        self.batch_size_bytes.is_none() || self.report_parallelism.is_some()
     }
 
-    pub fn find_main_attempt(&self) -> Option<&Attempt> {
-        self.list_attempts(Role::Main).next()
+    /// C2. Returns the earliest time of another attempt.
+    pub fn get_next_attempt_time(&self) -> Time {
+        let sent_at = self.previous_sent_at.filter(|_| !self.is_query());
+        sent_at.map_or(Time::ZERO, |time| time + ATTEMPT_WINDOW)
     }
 
-    pub fn find_attempt(&mut self, validator: ValidatorId) -> Option<&mut Attempt> {
-        let mut attempts = self.attempts.iter_mut();
+    pub fn find_attempt(&self, validator: ValidatorId) -> Option<&Attempt> {
+        let mut attempts = self.attempts.iter();
         attempts.find(|attempt| attempt.id.validator == validator)
     }
 
-    pub fn needs_main_attempt(&self) -> bool {
-        !matches!(self.timer, Some((_, Timer::Backoff)))
-            && self.list_attempts(Role::Main).count() < self.report_parallelism.unwrap_or(1)
+    pub fn find_open_attempt(&mut self, id: AttemptId) -> Option<&mut Attempt> {
+        let mut attempts = self.attempts.iter_mut();
+        attempts.find(|attempt| attempt.id == id && attempt.is_open)
+    }
+
+    pub fn list_open_attempts(&self) -> impl DoubleEndedIterator<Item = &Attempt> {
+        self.attempts.iter().filter(|attempt| attempt.is_open)
     }
 
     /// Returns how many requests `validator` has got, or `None` if it must not get one now.
     pub fn get_attempt_count(&self, now: Time, validator: ValidatorId) -> Option<u32> {
-        let Some(usage) = self.usage.get(&validator) else {
+        let Some(attempt) = self.find_attempt(validator) else {
             return Some(0);
         };
-        let is_waiting =
-            |attempt: &Attempt| attempt.id.validator == validator && attempt.role != Role::Copy;
-        (usage.excluded_until <= now && !self.attempts.iter().any(is_waiting))
-            .then_some(usage.attempt_count)
+        let is_waiting = attempt.is_open && now < attempt.sent_at + ATTEMPT_LIFETIME;
+        (attempt.excluded_until <= now && !is_waiting).then_some(attempt.id.index + 1)
     }
 
-    pub fn exclude_validator(&mut self, validator: ValidatorId, until: Time) {
-        self.usage.entry(validator).or_default().excluded_until = until;
-    }
-
-    pub fn was_excluded(&self, validator: ValidatorId) -> bool {
-        let usage = self.usage.get(&validator);
-        usage.is_some_and(|usage| !usage.excluded_until.is_zero())
-    }
-
-    /// Returns the actions that replace any open request to `validator` with a new one.
-    pub fn start_attempt(
-        &mut self,
-        now: Time,
-        validator: ValidatorId,
-        role: Role,
-    ) -> impl Iterator<Item = Action> + use<> {
-        let replaced_id = self.find_attempt(validator).map(|attempt| attempt.id);
-        replaced_id.and_then(|id| self.remove_attempt(id));
-        let usage = self.usage.entry(validator).or_default();
-        let id = AttemptId {
-            submission: self.id,
-            validator,
-            index: usage.attempt_count,
-        };
-        usage.attempt_count += 1;
-        self.last_sent_at = now;
+    /// Replaces the previous attempt at the same validator.
+    pub fn push_attempt(&mut self, now: Time, id: AttemptId) {
+        self.previous_sent_at = self.attempts.last().map(|attempt| attempt.sent_at);
+        self.attempts
+            .retain(|attempt| attempt.id.validator != id.validator);
         self.attempts.push(Attempt {
             id,
-            role,
             sent_at: now,
-            acceptance: None,
+            is_open: true,
+            is_accepted: false,
+            is_retry: false,
+            excluded_until: Time::ZERO,
         });
-        let action = match role {
-            Role::Copy => Action::Copy(id),
-            Role::Main | Role::Hedge => Action::Submit(id),
-        };
-        replaced_id.map(Action::Cancel).into_iter().chain([action])
-    }
-
-    pub fn remove_attempt(&mut self, id: AttemptId) -> Option<Attempt> {
-        let index = self.attempts.iter().position(|attempt| attempt.id == id)?;
-        Some(self.attempts.remove(index))
-    }
-
-    /// Stops relying on the attempts for which `has_failed` holds. They stay open.
-    pub fn demote_attempts(&mut self, has_failed: impl Fn(&Attempt) -> bool) {
-        for attempt in &mut self.attempts {
-            if attempt.role == Role::Main && has_failed(attempt) {
-                attempt.role = Role::Hedge;
-            }
-        }
     }
 }

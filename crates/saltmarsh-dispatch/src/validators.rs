@@ -1,4 +1,4 @@
-//! What a client knows about each validator, and its choice of the primary and the backups (C4).
+//! What a client knows about each validator, and its choice of the primary and the backups (C1).
 //!
 //! The client checks validators in a random order until it knows a few near ones, and then stops.
 //! It does not monitor the others, so their crash or return causes no connection attempts.
@@ -54,8 +54,6 @@ struct Entry {
     is_checking: bool,
     /// Whether it has been down or not ready, and has not reported that it is ready since.
     needs_check: bool,
-    /// When it last accepted a submission while it was ready.
-    accepted_at: Time,
     /// Whether it has passed a health check since the last primary was lost.
     is_candidate: bool,
     /// Until when its connection is open because the caller named it.
@@ -63,6 +61,8 @@ struct Entry {
     down_duration: Duration,
     down_until: Time,
     throttled_until: Time,
+    /// Until when it has asked for no further batch.
+    full_until: Time,
     penalized_until: Time,
     slow_until: Time,
     /// How often it was selected as a random backup.
@@ -231,16 +231,22 @@ impl ValidatorTable {
         }
     }
 
-    pub fn record_acceptance(&mut self, now: Time, validator: ValidatorId) {
+    pub fn record_acceptance(&mut self, validator: ValidatorId) {
         if let Some(entry) = self.entries.get_mut(&validator) {
-            (entry.accepted_at, entry.needs_check) = (now, false);
+            entry.needs_check = false;
         }
     }
 
-    /// Returns since when `validator` has accepted nothing, although it got a request at `sent_at`.
-    pub fn get_silence_start(&self, validator: ValidatorId, sent_at: Time) -> Time {
+    pub fn record_decline(&mut self, validator: ValidatorId, retry_at: Time) {
+        if let Some(entry) = self.entries.get_mut(&validator) {
+            entry.full_until = entry.full_until.max(retry_at);
+        }
+    }
+
+    /// Whether `validator` is available, and the delay of its last decline has passed.
+    pub fn has_capacity(&self, now: Time, validator: ValidatorId) -> bool {
         let entry = self.entries.get(&validator);
-        entry.map_or(sent_at, |entry| entry.accepted_at.max(sent_at))
+        entry.is_some_and(|entry| entry.is_available(now) && entry.full_until <= now)
     }
 
     pub fn end_check(&mut self, validator: ValidatorId) {
@@ -311,8 +317,17 @@ impl ValidatorTable {
         }
     }
 
-    pub fn remove_backup(&mut self, validator: ValidatorId) {
+    fn remove_backup(&mut self, validator: ValidatorId) {
         self.random_backups.retain(|&backup| backup != validator);
+    }
+
+    /// Makes `validator` a random backup, so that its connection stays open.
+    pub fn keep_backup(&mut self, validator: ValidatorId) {
+        if self.primary != Some(validator) && self.entries.contains_key(&validator) {
+            self.remove_backup(validator);
+            self.random_backups.insert(0, validator);
+            self.random_backups.truncate(RANDOM_BACKUP_COUNT);
+        }
     }
 
     /// Draws new random backups, as far as the limit of health checks permits.

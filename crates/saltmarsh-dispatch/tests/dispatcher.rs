@@ -1,6 +1,6 @@
 //! One client against scripted validators, in virtual time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltmarsh_dispatch::*;
@@ -31,13 +31,16 @@ struct Fixture {
     time_ms: u64,
     faults: BTreeMap<ValidatorId, Fault>,
     is_stalled: bool,
+    /// The last time at which the chain was stalled.
+    resumed_ms: u64,
     /// Added to every round trip, as by a client that lacks CPU time.
     local_delay_ms: u64,
     /// Whether response heads report height 0, which shows no progress of the chain.
     is_height_frozen: bool,
     /// With the time of their response heads.
     requests: Vec<(u64, Action)>,
-    waiters: BTreeSet<AttemptId>,
+    /// With the time of the acceptance, and the delay of the answer.
+    waiters: BTreeMap<AttemptId, (u64, u64)>,
     finality_times_ms: BTreeMap<SubmissionId, u64>,
     start_times_ms: BTreeMap<SubmissionId, u64>,
     latencies_ms: Vec<u64>,
@@ -81,10 +84,11 @@ impl Fixture {
             time_ms: 0,
             faults: BTreeMap::new(),
             is_stalled: false,
+            resumed_ms: 0,
             local_delay_ms: 0,
             is_height_frozen: false,
             requests: Vec::new(),
-            waiters: BTreeSet::new(),
+            waiters: BTreeMap::new(),
             finality_times_ms: BTreeMap::new(),
             start_times_ms: BTreeMap::new(),
             latencies_ms: Vec::new(),
@@ -117,7 +121,7 @@ impl Fixture {
     fn drain_batches(&mut self) -> u64 {
         self.advance_time(10_000);
         assert!(self.start_times_ms.is_empty());
-        assert_eq!(self.dispatcher.get_deadline(), None);
+        assert_eq!(self.dispatcher.get_deadline(self.get_time()), None);
         self.latencies_ms.drain(..).max().unwrap()
     }
 
@@ -135,6 +139,9 @@ impl Fixture {
                 ));
             }
             self.time_ms += 1;
+            if self.is_stalled {
+                self.resumed_ms = self.time_ms;
+            }
             let now = self.get_time();
             let due = self
                 .requests
@@ -145,7 +152,7 @@ impl Fixture {
             self.acknowledge_batches();
             if self
                 .dispatcher
-                .get_deadline()
+                .get_deadline(now)
                 .is_some_and(|deadline| deadline <= now)
             {
                 let timer_delay = Duration::from_millis(self.local_delay_ms / 4);
@@ -153,7 +160,7 @@ impl Fixture {
                 self.dispatcher.handle_timeout(now);
                 assert!(
                     self.dispatcher
-                        .get_deadline()
+                        .get_deadline(now)
                         .is_none_or(|deadline| deadline > now)
                 );
             }
@@ -165,7 +172,7 @@ impl Fixture {
         let dispatcher = &mut self.dispatcher;
         match (action, self.faults.get(&validator).copied()) {
             (_, Some(Fault::Silent)) => {}
-            (Action::Cancel(id), _) => self.waiters.retain(|&other| other != id),
+            (Action::Cancel(id), _) => self.waiters.retain(|&other, _| other != id),
             (Action::CheckHealth(_), Some(Fault::Down)) => {
                 dispatcher.handle_health(now, validator, None)
             }
@@ -202,28 +209,29 @@ impl Fixture {
                         is_ready: true,
                     },
                 );
-                match action {
-                    Action::Copy(_) => dispatcher.handle_answer(now, id, Answer::NotFinal),
-                    _ => self.waiters.extend([id]),
-                }
+                let delay_ms = match action {
+                    Action::Copy(_) => COPY_ANSWER_DELAY.as_millis() as u64,
+                    _ => 0,
+                };
+                self.waiters.insert(id, (self.time_ms, delay_ms));
             }
         }
     }
 
     fn acknowledge_batches(&mut self) {
         let now = self.get_time();
-        self.waiters.retain(|&id| {
+        self.waiters.retain(|&id, &mut (accepted_ms, delay_ms)| {
             let answer = match (
                 self.faults.get(&id.validator),
                 self.finality_times_ms.get(&id.submission),
             ) {
                 (Some(Fault::Down), _) => Answer::Failed(Failure::Down),
                 (Some(Fault::Silent | Fault::Withhold), _) => return true,
-                (_, Some(&final_ms)) if final_ms <= self.time_ms && !self.is_stalled => {
+                (_, Some(&final_ms)) if final_ms.max(self.resumed_ms) + delay_ms <= self.time_ms && !self.is_stalled => {
                     let started_ms = self.start_times_ms.remove(&id.submission);
                     self.latencies_ms
                         .extend(started_ms.map(|started_ms| self.time_ms - started_ms));
-                    Answer::Executed(Height(final_ms))
+                    Answer::Executed { is_new: accepted_ms < final_ms }
                 }
                 _ => return true,
             };
@@ -241,7 +249,7 @@ fn uses_a_near_validator_and_copies_one_batch_per_second() {
         fixture.submit_batches(1000, 10);
         assert_eq!(fixture.drain_batches(), FINALITY_DELAY_MS + 2);
         // A burst of four, and one after each of nine seconds.
-        assert_eq!(fixture.batch_request_count, 1000 + 2 * 13);
+        assert_eq!(fixture.batch_request_count, 1000 + 13);
         assert_eq!(fixture.checked_validators, []);
     }
 }
@@ -388,9 +396,9 @@ fn client_that_lacks_cpu_time_ends_its_search_and_hedges_nothing() {
     fixture.submit_batches(200, 100);
     fixture.drain_batches();
     assert_eq!(fixture.checked_validators, []);
-    // Two copies per second (C2).
+    // One copy per second (C1).
     assert!(
-        fixture.batch_request_count <= 200 + 2 * 21,
+        fixture.batch_request_count <= 200 + 21,
         "{}",
         fixture.batch_request_count
     );

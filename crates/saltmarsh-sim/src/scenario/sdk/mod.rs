@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use saltmarsh_dispatch::{
-    Action, Answer, AttemptId, Dispatcher, Failure, NetworkConfig, SubmissionId, SubmissionRequest,
+    Action, Answer, AttemptId, COPY_ANSWER_DELAY, Dispatcher, Failure, NetworkConfig, SubmissionId, SubmissionRequest,
 };
 use saltmarsh_types::{Batch, BatchKey, Parameters, ValidatorId};
 
@@ -88,6 +88,7 @@ struct Client {
     dispatcher: Dispatcher,
     /// With the time of submission.
     batches: BTreeMap<SubmissionId, (Batch, Duration)>,
+    copies: BTreeSet<AttemptId>,
     /// When each connection was established, and last used.
     connections: BTreeMap<NodeIndex, (Duration, Duration)>,
     pending_checks: BTreeMap<NodeIndex, Duration>,
@@ -134,6 +135,7 @@ impl SdkClients {
             Client {
                 dispatcher,
                 batches: BTreeMap::new(),
+                copies: BTreeSet::new(),
                 connections: BTreeMap::new(),
                 pending_checks: BTreeMap::new(),
                 primary: None,
@@ -225,7 +227,14 @@ impl SdkClients {
             self.perform_actions(now, index);
         }
         for (index, node, response) in std::mem::take(&mut self.servers.responses) {
-            let arrival_at = now + self.wan.get_round_trip(index, node) / 2;
+            let (round_trip, client) = (self.wan.get_round_trip(index, node), &self.clients[index]);
+            let mut arrival_at = now + round_trip / 2;
+            if let Response::Body(id, Answer::Executed { .. }) = response
+                && client.copies.contains(&id)
+            {
+                // The client then downloads the certificate.
+                arrival_at += COPY_ANSWER_DELAY + round_trip;
+            }
             self.push_event(arrival_at, index, node, Event::Response(response));
         }
         std::mem::take(&mut self.acknowledged_keys)
@@ -265,7 +274,7 @@ impl SdkClients {
             }
             Response::Body(id, answer) => {
                 client.dispatcher.handle_answer(now, id, answer);
-                if let Answer::Executed(_) = answer
+                if let Answer::Executed { .. } = answer
                     && let Some((batch, submitted_at)) = client.batches.remove(&id.submission)
                 {
                     client.dispatcher.remove_submission(id.submission);
@@ -286,12 +295,11 @@ impl SdkClients {
             let (node, request) = match action {
                 Action::Submit(id) | Action::Copy(id) => {
                     self.summary.request_count += 1;
-                    let request = Request::Submit {
-                        id,
-                        batch: client.batches[&id.submission].0.clone(),
-                        should_wait: action == Action::Submit(id),
-                    };
-                    (get_node(id), request)
+                    if action == Action::Copy(id) {
+                        client.copies.insert(id);
+                    }
+                    let batch = client.batches[&id.submission].0.clone();
+                    (get_node(id), Request::Submit(id, batch))
                 }
                 Action::Cancel(id) => (get_node(id), Request::Cancel(id)),
                 Action::CheckHealth(validator) => {
@@ -312,7 +320,7 @@ impl SdkClients {
         self.deadlines.remove(&(client.deadline, index));
         client.deadline = client
             .dispatcher
-            .get_deadline()
+            .get_deadline(now)
             .map_or(Duration::MAX, |time| time.max(now));
         self.deadlines.insert((client.deadline, index));
     }

@@ -50,11 +50,7 @@ pub enum IngressFault {
 
 pub(super) enum Request {
     Health,
-    Submit {
-        id: AttemptId,
-        batch: Batch,
-        should_wait: bool,
-    },
+    Submit(AttemptId, Batch),
     Cancel(AttemptId),
 }
 
@@ -143,7 +139,7 @@ impl ApiServers {
             let previous_height = std::mem::replace(&mut self.servers[node].height, height);
             if previous_height != height || !cluster.is_running(node) {
                 for ((index, id), key) in std::mem::take(&mut self.servers[node].waiters) {
-                    self.answer_or_wait(cluster, index, id, key);
+                    self.answer_or_wait(cluster, index, id, key, true);
                 }
             }
         }
@@ -155,6 +151,7 @@ impl ApiServers {
         index: ClientIndex,
         id: AttemptId,
         key: BatchKey,
+        is_new: bool,
     ) {
         use IngressFault::{Ignore, Reset, Silent, Withhold, WithholdOnly};
         let node = id.validator.0 as NodeIndex;
@@ -167,7 +164,7 @@ impl ApiServers {
             (Some(Withhold | WithholdOnly | Ignore | Silent), _) => None,
             (_, height) => height
                 .filter(|_| height <= cluster.get_served_height(node))
-                .map(Answer::Executed),
+                .map(|_| Answer::Executed { is_new }),
         };
         match answer {
             Some(answer) => self
@@ -208,12 +205,8 @@ impl ApiServers {
             Request::Cancel(id) => {
                 self.servers[node].waiters.remove(&(index, id));
             }
-            Request::Submit { .. } if fault == Some(IngressFault::Ignore) => {}
-            Request::Submit {
-                id,
-                batch,
-                should_wait,
-            } => {
+            Request::Submit(..) if fault == Some(IngressFault::Ignore) => {}
+            Request::Submit(id, batch) => {
                 let result =
                     acceptance
                         .ok_or(Answer::Failed(Failure::Down))
@@ -226,13 +219,8 @@ impl ApiServers {
                     |head| Response::Head(id, head),
                 );
                 self.responses.push((index, node, response));
-                match result {
-                    Ok(_) if should_wait => self.answer_or_wait(cluster, index, id, batch.key()),
-                    Ok(_) => {
-                        self.responses
-                            .push((index, node, Response::Body(id, Answer::NotFinal)))
-                    }
-                    Err(_) => {}
+                if result.is_ok() {
+                    self.answer_or_wait(cluster, index, id, batch.key(), false);
                 }
             }
         }

@@ -1,0 +1,302 @@
+//! Hedges, and the evidence on which batches leave a validator (C4 and C5).
+
+use std::time::Duration;
+
+use saltmarsh_types::{RateLimit, TokenBucket, ValidatorId};
+
+use super::placement::SELECTION_INTERVAL;
+use super::{ACCEPTANCE_TIMEOUT, Dispatcher};
+use crate::detector::{ACKNOWLEDGEMENT_SPREAD, OvertakingDetector};
+use crate::queue::IngressQueue;
+use crate::submission::{Position, Submission};
+use crate::{Action, AttemptId, Failure, SubmissionId, Time};
+
+const HEDGES_PER_ROUND: usize = 2;
+/// A round selects among this many batches, the newest late ones.
+const HEDGE_CANDIDATE_COUNT: usize = 8;
+/// In rounds.
+const HEDGE_LIMIT: RateLimit = RateLimit::new(1, 8);
+const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(3);
+/// How long the delivery of older batches can justify the delay of a late one.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
+/// One validator is suspected without proof per this many seconds.
+const SUSPICION_COST: usize = 4;
+/// With a third of the validators faulty, 1 client in 59,000 draws ten faulty primaries in a row.
+const SUSPICION_LIMIT: RateLimit = RateLimit::new(1, 10 * SUSPICION_COST as u64);
+
+/// What the executions of a client's batches have shown, and the rates at which it may react.
+pub(super) struct Evidence {
+    detector: OvertakingDetector,
+    /// The validator that got the latest hedge which executed.
+    proven_backup: Option<ValidatorId>,
+    /// The primary, if another validator has delivered its latest batch.
+    missing_primary: Option<ValidatorId>,
+    /// The time of the first hedge since a hedged batch last executed.
+    hedging_since: Option<Time>,
+    next_hedge_at: Time,
+    next_move_at: Time,
+    hedge_limiter: TokenBucket,
+    suspicion_limiter: TokenBucket,
+}
+
+impl Evidence {
+    pub fn new() -> Self {
+        Self {
+            detector: OvertakingDetector::default(),
+            proven_backup: None,
+            missing_primary: None,
+            hedging_since: None,
+            next_hedge_at: Time::ZERO,
+            next_move_at: Time::ZERO,
+            hedge_limiter: TokenBucket::new(HEDGE_LIMIT),
+            suspicion_limiter: TokenBucket::new(SUSPICION_LIMIT),
+        }
+    }
+
+    fn get_suspicion_time(&self, now: Time) -> Time {
+        let refill_at = self.suspicion_limiter.get_refill_time(SUSPICION_COST, now);
+        refill_at.unwrap_or_default()
+    }
+
+    fn admit_suspicion(&mut self, now: Time) -> bool {
+        self.get_suspicion_time(now) <= now
+            && self
+                .suspicion_limiter
+                .try_consume_tokens(SUSPICION_COST, now)
+    }
+}
+
+/// When the rules apply to one queue, unless an event intervenes.
+struct Deadlines {
+    silent_at: Option<Time>,
+    hedge_at: Time,
+    replace_at: Option<Time>,
+    move_at: Option<Time>,
+}
+
+impl Dispatcher {
+    fn get_deadlines(
+        &self,
+        now: Time,
+        validator: ValidatorId,
+        queue: &IngressQueue,
+    ) -> Option<Deadlines> {
+        let (oldest_time, evidence) = (queue.get_oldest_time()?, &self.evidence);
+        let late_at = oldest_time + self.get_finality_timeout();
+        // A validator that delivers older batches with every block is only working off a queue.
+        let next_delivery_at = queue.delivered_at.map_or(Time::ZERO, |time| {
+            time + self.config.block_interval + ACKNOWLEDGEMENT_SPREAD + self.get_local_delay()
+        });
+        let stopped_at = next_delivery_at.clamp(late_at, late_at + MAX_QUEUE_TIME);
+        let silent_at = queue
+            .get_silence_start()
+            .map(|time| time + self.get_acceptance_timeout(validator));
+        let overtaken_at = evidence.detector.get_overtaking_time(oldest_time);
+        let refill_at = evidence.hedge_limiter.get_refill_time(1, now);
+        Some(Deadlines {
+            silent_at,
+            hedge_at: silent_at
+                .map_or(stopped_at, |time| time.min(stopped_at))
+                .max(evidence.next_hedge_at)
+                .max(refill_at.unwrap_or_default()),
+            replace_at: overtaken_at
+                .filter(|_| self.get_primary() == Some(validator))
+                .map(|time| time.max(late_at).max(evidence.get_suspicion_time(now))),
+            move_at: overtaken_at.map(|time| time.max(stopped_at).max(evidence.next_move_at)),
+        })
+    }
+
+    pub(super) fn get_failover_deadline(&self, now: Time) -> Option<Time> {
+        let queues = self.queues.iter();
+        queues
+            .filter_map(|(&validator, queue)| self.get_deadlines(now, validator, queue))
+            .flat_map(|times| [Some(times.hedge_at), times.replace_at, times.move_at])
+            .flatten()
+            .min()
+    }
+
+    pub(super) fn has_late_batch(&self, now: Time) -> bool {
+        let mut times = self.queues.values().filter_map(IngressQueue::get_oldest_time);
+        times.any(|time| time + self.get_finality_timeout() <= now)
+    }
+
+    pub(super) fn review_queues(&mut self, now: Time) {
+        self.evidence.detector.advance_time(now);
+        let is_due = |time: Option<Time>| time.is_some_and(|time| time <= now);
+        for validator in Vec::from_iter(self.queues.keys().copied()) {
+            while let Some(queue) = self.queues.get(&validator)
+                && let Some(deadlines) = self.get_deadlines(now, validator, queue)
+            {
+                if is_due(deadlines.replace_at) {
+                    self.suspect_validator(now, validator);
+                } else if is_due(deadlines.move_at) {
+                    self.move_oldest_batch(now, validator);
+                } else if deadlines.hedge_at <= now {
+                    self.hedge_batches(now, validator, is_due(deadlines.silent_at));
+                } else {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Gives `validator` no new batches, if the rate limit permits that.
+    fn suspect_validator(&mut self, now: Time, validator: ValidatorId) {
+        if self.evidence.admit_suspicion(now) {
+            self.validators
+                .record_failure(now, validator, Failure::Faulty);
+            self.run_health_checks(now);
+        }
+    }
+
+    /// C5. Another validator has accepted a request that the client sent at `sent_at`. If
+    /// `validator` was silent by then, the cause is neither a stall nor the client's own delay.
+    pub(super) fn replace_silent_validator(
+        &mut self,
+        now: Time,
+        validator: ValidatorId,
+        sent_at: Time,
+    ) {
+        let queue = self.queues.get(&validator);
+        let silence_start = queue.and_then(IngressQueue::get_silence_start);
+        if silence_start.is_some_and(|time| time + ACCEPTANCE_TIMEOUT <= sent_at)
+            && self.evidence.admit_suspicion(now)
+        {
+            self.evidence.hedging_since = None;
+            self.handle_failure(now, validator, Failure::Down);
+        }
+    }
+
+    /// Returns the backup that has delivered a hedge, or else the nearest one.
+    pub(super) fn select_backup(&self, now: Time, submission: &Submission) -> Option<ValidatorId> {
+        let is_usable = |&validator: &ValidatorId| {
+            submission.find_attempt(validator).is_none()
+                && self.is_healthy(now, validator)
+                && self.validators.has_capacity(now, validator)
+        };
+        let proven = self.evidence.proven_backup.filter(is_usable);
+        proven.or_else(|| self.list_members(now).into_iter().find(is_usable))
+    }
+
+    /// C5. The batch goes to a backup, because a new primary has proven nothing yet.
+    fn move_oldest_batch(&mut self, now: Time, validator: ValidatorId) {
+        let &(_, id) = self.queues[&validator].batches.first().expect("it is late");
+        if self.evidence.proven_backup == Some(validator) {
+            self.evidence.proven_backup = None;
+        }
+        if self.is_healthy(now, validator) {
+            self.suspect_validator(now, validator);
+        }
+        let submission = &self.submissions[&id];
+        let next_attempt_at = submission.get_next_attempt_time();
+        if now < next_attempt_at {
+            return self.set_position(id, Position::Scheduled(next_attempt_at));
+        }
+        let target = self
+            .select_backup(now, submission)
+            .or_else(|| self.select_validator(now, submission, |other| other != validator));
+        match target {
+            Some(target) => self.assign_submission(now, id, target),
+            None => self.evidence.next_move_at = now + SELECTION_INTERVAL,
+        }
+    }
+
+    /// C4. Sends the newest late batches of `validator` to others, because their execution
+    /// overtakes all older ones.
+    fn hedge_batches(&mut self, now: Time, validator: ValidatorId, is_silent: bool) {
+        let timeout = self.get_finality_timeout();
+        let last_time = match is_silent {
+            true => Time::MAX,
+            false => now.saturating_sub(timeout),
+        };
+        let batches = &self.queues[&validator].batches;
+        let late_batches = batches.range(..=(last_time, self.next_id)).rev();
+        let mut candidates = Vec::from_iter(late_batches.take(HEDGE_CANDIDATE_COUNT).copied());
+        let get_attempt_time = |id| self.submissions[id].get_next_attempt_time();
+        let earliest_at = candidates.iter().map(|(_, id)| get_attempt_time(id)).min();
+        if let Some(time) = earliest_at.filter(|&time| now < time) {
+            self.evidence.next_hedge_at = time;
+            return;
+        }
+        // An interval without any hedge ends the series.
+        let is_repeated = now < self.evidence.next_hedge_at + timeout;
+        let since = self.evidence.hedging_since.filter(|_| is_repeated);
+        if since.is_some() {
+            // The backups may be faulty too.
+            self.validators.replace_backups(now);
+        }
+        self.evidence.hedging_since = since.or(Some(now));
+        let interval = since.map_or(Duration::ZERO, |time| (now - time) / 2);
+        self.evidence.next_hedge_at = now + interval.min(MAX_HEDGE_INTERVAL).max(timeout / 2);
+        self.evidence.hedge_limiter.consume_tokens(1, now);
+        let mut targets = self.list_members(now);
+        targets.retain(|&other| other != validator);
+        if since.is_some() {
+            targets.reverse();
+        }
+        for _ in 0..HEDGES_PER_ROUND {
+            candidates.retain(|(_, id)| self.submissions[id].get_next_attempt_time() <= now);
+            let get_hedge_count = |(_, id): &&(_, SubmissionId)| self.submissions[id].hedge_count;
+            let Some(&(time, id)) = candidates.iter().min_by_key(get_hedge_count) else {
+                return;
+            };
+            let submission = &self.submissions[&id];
+            let index = targets
+                .iter()
+                .position(|&other| submission.find_attempt(other).is_none());
+            let target = index.map(|index| targets.remove(index));
+            let is_other = |other| other != validator;
+            let Some(target) = target.or_else(|| self.select_validator(now, submission, is_other))
+            else {
+                return;
+            };
+            self.start_attempt(now, id, target, Action::Submit);
+            let submission = self.get_submission(id);
+            submission.hedge_count += 1;
+            submission.overtaking_bound = time;
+        }
+    }
+
+    /// C5. The attempt `id` has ended with the proof of an execution.
+    pub(super) fn handle_execution(&mut self, now: Time, id: AttemptId, is_new: bool) {
+        let Some(submission) = self.take_submission(id.submission) else {
+            return;
+        };
+        let (Some(first_validator), Some(last_attempt)) =
+            (submission.first_validator, submission.attempts.last())
+        else {
+            return;
+        };
+        let (is_hedged, is_exclusive) = (submission.hedge_count > 0, submission.attempts.len() == 1);
+        if let Some(queue) = self.queues.get_mut(&id.validator) {
+            queue.record_answer(now);
+            if is_new && is_exclusive {
+                let is_in_order = Some(submission.overtaking_bound) < queue.get_oldest_time();
+                queue.delivered_at = is_in_order.then_some(now);
+            }
+        }
+        // The batches of a backlog can overtake each other by as much as they are late.
+        let lateness = now.saturating_sub(last_attempt.sent_at + self.get_finality_timeout());
+        if is_new || is_hedged {
+            let bound = submission.overtaking_bound.saturating_sub(lateness);
+            self.evidence.detector.record_execution(now, bound);
+        }
+        if is_hedged {
+            self.evidence.hedging_since = None;
+            if lateness.is_zero() {
+                self.validators.keep_backup(last_attempt.id.validator);
+                self.evidence.proven_backup = Some(last_attempt.id.validator);
+            }
+        }
+        if self.get_primary() != Some(first_validator) {
+            return;
+        }
+        if id.validator == first_validator {
+            self.evidence.missing_primary = None;
+        } else if lateness.is_zero()
+            && self.evidence.missing_primary.replace(first_validator) == Some(first_validator)
+        {
+            self.suspect_validator(now, first_validator);
+        }
+    }
+}
