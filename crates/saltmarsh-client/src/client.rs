@@ -65,6 +65,10 @@ impl Client {
         let shared = Arc::new(shared);
         let verifier = &shared.dispatch.pool.verifier;
         verifier.get_or_init(|| Arc::<SharedState>::downgrade(&shared));
+        shared
+            .dispatch
+            .client
+            .get_or_init(|| Arc::downgrade(&shared));
         Ok(Self::from_shared_state(shared))
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::Uri;
-use http_body_util::Full;
+use http_body_util::{Either, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::legacy::connect::{Connect, Connection, HttpConnector};
@@ -30,6 +30,7 @@ use self::single_use::{BoxError, ConnectionClosed, SingleUseConnector};
 pub(crate) use self::stream_limit::StreamLimit;
 use crate::ConfigError;
 use crate::credential_files::WatchedFile;
+use crate::stream::StreamBody;
 
 /// The addresses of one family share this time. The other family is dialed after 300 ms.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -42,9 +43,11 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 /// Cancelled streams whose late frames are ignored. Every losing copy of a request is cancelled.
 const MAX_RESET_STREAMS: usize = 16_384;
 
+pub(crate) type RequestBody = Either<Full<Bytes>, StreamBody>;
+
 /// Sends requests to one server over one connection, which it opens on demand.
 pub(crate) type HttpClient =
-    Arc<dyn Fn(http::Request<Full<Bytes>>) -> ResponseFuture + Send + Sync>;
+    Arc<dyn Fn(http::Request<RequestBody>) -> ResponseFuture + Send + Sync>;
 
 /// What an [`HttpClient`] does once its connection has closed.
 #[derive(Clone, Copy)]

@@ -1,35 +1,49 @@
-//! Runs the [`Dispatcher`]: its timer, its health checks, and the delivery of its other actions to
-//! the tasks that submit.
+//! Runs the [`Dispatcher`]: its timer, its health checks, and its attempts. A batch goes to a stream.
+//! The task that waits for a submission sends all other requests.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
-use saltmarsh_api::ErrorCode;
+use saltmarsh_api::stream::MAX_STREAMED_BATCH_BYTES;
+use saltmarsh_api::{BINARY_CONTENT_TYPE, ErrorCode, paths};
 use saltmarsh_dispatch::{
-    Action, CONNECTION_IDLE_TIMEOUT, Dispatcher, Failure, NetworkConfig, SubmissionId,
-    SubmissionRequest, Time,
+    Action, Answer, AttemptId, CONNECTION_IDLE_TIMEOUT, Dispatcher, Failure, NetworkConfig,
+    SubmissionId, SubmissionRequest, Time,
 };
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
+use crate::client::SharedState;
+use crate::mailbox::{Event, Mailbox};
+use crate::observer::Observation;
 use crate::pool::Pool;
 use crate::retry::get_retry_delay;
+use crate::stream::{Link, StreamEntry};
 use crate::task::BackgroundTask;
-use crate::{ClientError, ClientOptions, ConfigError, TransportError};
+use crate::{ClientError, ClientOptions, ConfigError, Observer, Request, TransportError};
+
+struct Submission {
+    mailbox: Arc<Mailbox>,
+    uses_streams: bool,
+}
 
 struct State {
     dispatcher: Dispatcher,
-    action_senders: BTreeMap<SubmissionId, UnboundedSender<Action>>,
+    submissions: HashMap<SubmissionId, Submission>,
+    links: BTreeMap<ValidatorId, Link>,
     timer_deadline: Time,
 }
 
 pub(crate) struct Dispatch {
     pub pool: Pool,
+    /// It is set once the client exists.
+    pub client: OnceLock<Weak<SharedState>>,
+    observer: Option<Arc<dyn Observer>>,
     /// Whether the options state that one validator's answer suffices.
     trusts_one_validator: bool,
     created_at: Instant,
@@ -46,6 +60,8 @@ impl Dispatch {
     ) -> Result<Arc<Self>, ConfigError> {
         let dispatch = Self {
             pool: Pool::new(validators, options)?,
+            client: OnceLock::new(),
+            observer: options.observer.clone(),
             trusts_one_validator: !options.verify_proofs
                 || options
                     .confirmation_count
@@ -53,7 +69,8 @@ impl Dispatch {
             created_at: Instant::now(),
             state: Mutex::new(State {
                 dispatcher: Dispatcher::new(saltmarsh_crypto::generate_seed()),
-                action_senders: BTreeMap::new(),
+                submissions: HashMap::default(),
+                links: BTreeMap::new(),
                 timer_deadline: Time::MAX,
             }),
             timer: BackgroundTask::default(),
@@ -85,15 +102,22 @@ impl Dispatch {
 
     fn update_state<T>(self: &Arc<Self>, update: impl FnOnce(&mut State, Time) -> T) -> T {
         let mut state = self.state.lock();
-        let now = self.created_at.elapsed();
+        let instant = Instant::now();
+        let now = instant - self.created_at;
         let output = update(&mut state, now);
         let mut checked_validators = Vec::new();
         while let Some(action) = state.dispatcher.poll_action() {
             match action {
                 Action::CheckHealth(validator) => checked_validators.push(validator),
-                Action::Submit(id) | Action::Copy(id) | Action::Cancel(id) => {
-                    // The receiver outlives the entry.
-                    let _ = state.action_senders[&id.submission].send(action);
+                Action::Submit(id) | Action::Copy(id) => {
+                    self.start_attempt(&mut state, id, action, instant);
+                }
+                Action::Cancel(id) => {
+                    if let Some(Submission { mailbox, .. }) = state.submissions.get(&id.submission)
+                    {
+                        mailbox.report_result(id, Err(&TransportError::Cancelled));
+                        mailbox.send_event(Event::Request(action));
+                    }
                 }
             }
         }
@@ -119,23 +143,100 @@ impl Dispatch {
         output
     }
 
-    /// Returns the new submission and its actions. The caller must call [`Self::remove_submission`].
+    fn start_attempt(&self, state: &mut State, id: AttemptId, action: Action, now: Instant) {
+        let Some(submission) = state.submissions.get(&id.submission) else {
+            return;
+        };
+        let (mailbox, validator) = (&submission.mailbox, id.validator);
+        let endpoint = self.pool.find_endpoint(validator);
+        let (Some(batch), Some(endpoint), Some(client)) = (
+            mailbox.batch.as_ref().filter(|_| submission.uses_streams),
+            endpoint.filter(|endpoint| !endpoint.lacks_stream_route(now)),
+            self.client.get(),
+        ) else {
+            return mailbox.send_event(Event::Request(action));
+        };
+        let observation = self.observer.clone().map(|observer| {
+            let request = Request {
+                batch_key: Some(batch.key()),
+                ..Request::from_target(paths::BATCH_STREAM, paths::BATCH_STREAM.into())
+                    .with_body(BINARY_CONTENT_TYPE, batch.encoding().clone())
+            };
+            Observation::start(Some(observer), validator, request)
+        });
+        mailbox.record_attempt(id, observation);
+        let entry = StreamEntry {
+            id,
+            is_copy: action == Action::Copy(id),
+            sent_at: now,
+            mailbox: mailbox.clone(),
+        };
+        let create_link = || Link::new(endpoint.clone(), client.clone());
+        let link = state.links.entry(validator).or_insert_with(create_link);
+        if !Arc::ptr_eq(&link.endpoint, &endpoint) {
+            *link = create_link();
+        }
+        // Only one validator attaches certificates, so that the client receives each once.
+        let primary = state.dispatcher.get_primary();
+        link.send_batch(entry, primary.is_none_or(|id| id == validator), now);
+    }
+
+    /// The caller must call [`Self::remove_submission`], unless `mailbox` receives an execution.
     pub fn start_submission(
         self: &Arc<Self>,
-        request: SubmissionRequest,
-    ) -> (SubmissionId, UnboundedReceiver<Action>) {
-        let (sender, receiver) = unbounded_channel();
+        mailbox: Arc<Mailbox>,
+        first_validator: Option<ValidatorId>,
+    ) -> SubmissionId {
+        let batch_size_bytes = mailbox.batch.as_ref().map(|batch| batch.encoding().len());
+        let request = SubmissionRequest {
+            batch_size_bytes,
+            first_validator,
+        };
+        let submission = Submission {
+            mailbox,
+            uses_streams: batch_size_bytes.is_some_and(|size| size <= MAX_STREAMED_BATCH_BYTES),
+        };
         self.update_state(|state, now| {
             let id = state.dispatcher.start_submission(now, request);
-            state.action_senders.insert(id, sender);
-            (id, receiver)
+            state.submissions.insert(id, submission);
+            id
         })
+    }
+
+    /// After a report, only the waiting task starts attempts, so none can follow its decision.
+    pub fn handle_answer(self: &Arc<Self>, id: AttemptId, answer: Answer) {
+        self.update_state(|state, now| {
+            if let Answer::Reported { .. } = answer
+                && let Some(submission) = state.submissions.get_mut(&id.submission)
+            {
+                submission.uses_streams = false;
+            }
+            state.dispatcher.handle_answer(now, id, answer);
+        });
+    }
+
+    /// Removes the submissions whose attempts `ids` a stream has acknowledged.
+    pub fn complete_submissions(self: &Arc<Self>, ids: impl Iterator<Item = AttemptId>) {
+        self.update_state(|state, now| {
+            for id in ids {
+                let dispatcher = &mut state.dispatcher;
+                dispatcher.handle_answer(now, id, Answer::Executed { is_new: true });
+                // The dispatcher ignores the answer to an attempt that it has cancelled.
+                dispatcher.remove_submission(id.submission);
+                state.submissions.remove(&id.submission);
+            }
+        });
     }
 
     pub fn remove_submission(&self, id: SubmissionId) {
         let mut state = self.state.lock();
         state.dispatcher.remove_submission(id);
-        state.action_senders.remove(&id);
+        state.submissions.remove(&id);
+    }
+
+    pub fn expects_acknowledgement(&self) -> bool {
+        let dispatcher = &self.state.lock().dispatcher;
+        dispatcher.expects_acknowledgement(self.created_at.elapsed())
     }
 
     pub fn record_failure(self: &Arc<Self>, validator: ValidatorId, failure: Failure) {
@@ -228,7 +329,11 @@ async fn run_timer(dispatch: Weak<Dispatch>, deadline_change: Arc<Notify>) {
             }
             let members = (idle_check_at <= now).then(|| {
                 idle_check_at = now + CONNECTION_IDLE_TIMEOUT;
-                dispatcher.list_members(now)
+                let members = dispatcher.list_members(now);
+                state.links.retain(|validator, link| {
+                    std::mem::take(&mut link.was_used) || members.contains(validator)
+                });
+                members
             });
             state.timer_deadline = idle_check_at
                 .min(dispatcher.get_deadline(now).unwrap_or(Time::MAX))

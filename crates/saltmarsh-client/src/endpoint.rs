@@ -1,16 +1,16 @@
 //! One validator's API: its connections, single requests and health checks.
 
 mod lane_connections;
+mod response_head;
 mod verification;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderValue, Method};
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use http_body_util::Either;
 use hyper::body::Incoming;
 use hyper_util::client::legacy::connect::capture_connection;
 use parking_lot::Mutex;
@@ -18,18 +18,19 @@ use saltmarsh_api::{
     CERTIFICATE_SESSION_HEADER, ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, HealthResponse,
     MIN_HEIGHT_WAIT_MS, READINESS_HEADER, Readiness, paths,
 };
-use saltmarsh_types::{Height, ValidatorId};
+use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
-use self::lane_connections::LaneConnections;
+use self::lane_connections::{ConnectionLease, LaneConnections};
+pub(crate) use self::response_head::ResponseHead;
 pub(crate) use self::verification::{AddressVerifier, SharedVerifier, VerificationError};
 use crate::connection::{
-    Address, ConnectionSettings, HttpClient, StreamLimit, describe_error, is_connection_closed,
-    is_connection_refused,
+    Address, ConnectionSettings, HttpClient, RequestBody, StreamLimit, describe_error,
+    is_connection_closed, is_connection_refused,
 };
 use crate::credential_files::WatchedFile;
 use crate::message::Lane;
-use crate::observer::Observation;
+use crate::observer::{Observation, RequestObservation};
 use crate::{ClientError, Observer, Request, Response, TransportError};
 
 /// Silence for this long during a health check replaces the connections, which may be open only on
@@ -38,6 +39,9 @@ const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long reads rely on another read's finding that a validator is silent.
 const TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
+
+/// How long batches use one request each after the server has lacked the route of streams.
+const MISSING_ROUTE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The result of a health check of a validator that serves requests.
 #[derive(Clone, Copy)]
@@ -67,6 +71,7 @@ pub(crate) struct Endpoint {
     last_response_at: Mutex<Option<Instant>>,
     last_refusal_at: Mutex<Option<Instant>>,
     last_timeout_at: Mutex<Option<Instant>>,
+    stream_route_missing_at: Mutex<Option<Instant>>,
     /// The time and cause, if the latest health check failed.
     health_failure: Mutex<Option<(Instant, ClientError)>>,
 }
@@ -118,6 +123,7 @@ impl Endpoint {
             last_response_at: Mutex::default(),
             last_refusal_at: Mutex::default(),
             last_timeout_at: Mutex::default(),
+            stream_route_missing_at: Mutex::default(),
             health_failure: Mutex::default(),
         }
     }
@@ -169,6 +175,19 @@ impl Endpoint {
         *self.last_refusal_at.lock() >= Some(time)
     }
 
+    pub fn record_response(&self) {
+        *self.last_response_at.lock() = Some(Instant::now());
+    }
+
+    pub fn record_missing_stream_route(&self) {
+        *self.stream_route_missing_at.lock() = Some(Instant::now());
+    }
+
+    pub fn lacks_stream_route(&self, now: Instant) -> bool {
+        let missing_at = *self.stream_route_missing_at.lock();
+        missing_at.is_some_and(|time| now < time + MISSING_ROUTE_LIFETIME)
+    }
+
     pub fn record_timeout(&self) {
         *self.last_timeout_at.lock() = Some(Instant::now());
     }
@@ -215,10 +234,30 @@ impl Endpoint {
         &'a self,
         request: &'a Request,
     ) -> Result<ResponseHead<'a>, ClientError> {
+        let observation = Observation::start(self.observer.as_deref(), self.validator, request);
+        let build_body = || Either::Left(request.build_body());
+        self.start_exchange(request, &build_body, observation).await
+    }
+
+    /// Like [`Self::start_request`], with another body. The observer sees the stream's batches instead.
+    pub async fn start_stream<'a>(
+        &'a self,
+        request: &'a Request,
+        build_body: &(dyn Fn() -> RequestBody + Sync),
+    ) -> Result<ResponseHead<'a>, ClientError> {
+        let observation = Observation::start(None, self.validator, request);
+        self.start_exchange(request, build_body, observation).await
+    }
+
+    async fn start_exchange<'a>(
+        &'a self,
+        request: &'a Request,
+        build_body: &(dyn Fn() -> RequestBody + Sync),
+        mut observation: RequestObservation<'a>,
+    ) -> Result<ResponseHead<'a>, ClientError> {
         let validator = self.validator;
-        let mut observation = Observation::start(self.observer.as_deref(), validator, request);
-        let result = self.exchange_head(request).await;
-        let (response, round_trip) = result.inspect_err(|error| {
+        let result = self.exchange_head(request, build_body).await;
+        let (response, round_trip, lease) = result.inspect_err(|error| {
             if let ClientError::Transport { cause, .. } = error {
                 observation.report_result(Err(cause));
             }
@@ -235,13 +274,15 @@ impl Endpoint {
             body: response.into_body(),
             request,
             observation,
+            _lease: lease,
         })
     }
 
     async fn exchange_head(
         &self,
         request: &Request,
-    ) -> Result<(http::Response<Incoming>, Duration), ClientError> {
+        build_body: &(dyn Fn() -> RequestBody + Sync),
+    ) -> Result<(http::Response<Incoming>, Duration, ConnectionLease), ClientError> {
         let build_error = |reason| self.build_connect_error(reason);
         let (address, authorization) = self
             .destination
@@ -264,9 +305,10 @@ impl Endpoint {
                 Err(failure) => (failure.error, failure.failed_at < started_at),
                 Ok(client) => {
                     let http_request = build_http_request(address, authorization.as_ref(), request)
+                        .body(build_body())
                         .map_err(|error| build_error(error.to_string()))?;
                     match self.send_http_request(&client, http_request).await {
-                        Ok(head) => return Ok(head),
+                        Ok((head, round_trip)) => return Ok((head, round_trip, lease)),
                         Err(error) if is_connection_closed(&error) => {
                             (build_error(describe_error(&error)), true)
                         }
@@ -294,7 +336,7 @@ impl Endpoint {
     async fn send_http_request(
         &self,
         client: &HttpClient,
-        mut http_request: http::Request<Full<Bytes>>,
+        mut http_request: http::Request<RequestBody>,
     ) -> Result<(http::Response<Incoming>, Duration), hyper_util::client::legacy::Error> {
         let mut connection = capture_connection(&mut http_request);
         let mut response = pin!(client(http_request));
@@ -370,7 +412,7 @@ fn build_http_request(
     address: &Address,
     authorization: Option<&HeaderValue>,
     request: &Request,
-) -> http::Result<http::Request<Full<Bytes>>> {
+) -> http::request::Builder {
     let mut builder =
         http::Request::builder().uri([address.base_url.as_str(), &request.target].concat());
     if let Some(authorization) = authorization {
@@ -383,54 +425,9 @@ fn build_http_request(
         builder = builder.header(CERTIFICATE_SESSION_HEADER, session_id);
     }
     match &request.body {
-        Some((content_type, body)) => builder
+        Some((content_type, _)) => builder
             .method(Method::POST)
-            .header(CONTENT_TYPE, HeaderValue::from_static(content_type))
-            .body(body.clone().into()),
-        None => builder.body(Full::default()),
-    }
-}
-
-/// A response whose body has not been read. Dropping it cancels the stream.
-pub(crate) struct ResponseHead<'a> {
-    validator: ValidatorId,
-    pub status: http::StatusCode,
-    pub finalized_height: Height,
-    pub is_ready: bool,
-    /// The time from the request to this head, without the time to connect.
-    pub round_trip: Duration,
-    body: Incoming,
-    request: &'a Request,
-    observation: Observation<'a>,
-}
-
-impl ResponseHead<'_> {
-    pub async fn read_body(mut self) -> Result<Response, ClientError> {
-        let validator = self.validator;
-        let max_body_bytes = self.request.max_response_bytes;
-        let result = match Limited::new(self.body, max_body_bytes).collect().await {
-            Ok(chunks) => {
-                let mut body = chunks.to_bytes();
-                let has_session =
-                    self.request.certificate_session.is_some() && self.status.is_success();
-                let attachment = has_session
-                    .then(|| body.iter().position(|&byte| byte == b'\n'))
-                    .flatten()
-                    .map(|index| body.split_off(index + 1));
-                Ok(Response {
-                    validator,
-                    status: self.status.as_u16(),
-                    finalized_height: self.finalized_height,
-                    body,
-                    attachment,
-                })
-            }
-            Err(error) if error.is::<LengthLimitError>() => {
-                Err(TransportError::ResponseTooLarge(max_body_bytes))
-            }
-            Err(error) => Err(TransportError::Stream(describe_error(&*error))),
-        };
-        self.observation.report_result(result.as_ref());
-        result.map_err(|cause| ClientError::Transport { validator, cause })
+            .header(CONTENT_TYPE, HeaderValue::from_static(content_type)),
+        None => builder,
     }
 }

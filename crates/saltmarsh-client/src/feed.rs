@@ -187,6 +187,7 @@ impl Feed {
             ..self.confirmation.into()
         };
         let check_response = |response: Response| async move {
+            let response = client.expect_attachment(response);
             // A validator before release 0.3.0 answers in JSON, and a proxy may drop the header.
             let is_proven = response.body.starts_with(ProvenFeedPage::TAG);
             let page = match is_proven {

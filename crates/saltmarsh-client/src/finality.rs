@@ -29,7 +29,7 @@ pub(crate) struct Finality {
     /// By requested height. The finalization may be of a higher block.
     slots: Mutex<BTreeMap<Height, Arc<CertificateSlot>>>,
     /// Identifies this client to the validators that attach certificates to acknowledgements.
-    pub session_id: u64,
+    session_id: u64,
     highest: Mutex<Option<Arc<VerifiedFinalization>>>,
     /// The longest verified one that an outbox of this client has seen.
     restarts: RwLock<Arc<RestartHistory>>,
@@ -209,13 +209,7 @@ impl Client {
         height: Height,
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
-        let slot = self.shared.finality.get_slot(height);
-        let attachment = response.attachment.clone();
-        if let Some(encoding) = attachment.filter(|bytes| !bytes.is_empty() && !slot.is_filled()) {
-            slot.set_finalization(
-                Box::pin(self.verify_encoding(encoding, height, response)).await?,
-            );
-        }
+        let slot = self.add_attached_finalization(height, response).await?;
         // The future is boxed, because it is large and most requests never create it.
         let download = async {
             if response.attachment.is_some() {
@@ -228,6 +222,36 @@ impl Client {
         };
         slot.wait_for_finalization(response.validator, response.attachment.is_some(), download)
             .await
+    }
+
+    /// Verifies the certificate of `height` that `response` carries, unless the client has it.
+    pub(crate) async fn add_attached_finalization(
+        &self,
+        height: Height,
+        response: &Response,
+    ) -> Result<Arc<CertificateSlot>, ClientError> {
+        let slot = self.shared.finality.get_slot(height);
+        let attachment = response.attachment.clone();
+        if let Some(encoding) = attachment.filter(|bytes| !bytes.is_empty() && !slot.is_filled()) {
+            slot.set_finalization(
+                Box::pin(self.verify_encoding(encoding, height, response)).await?,
+            );
+        }
+        Ok(slot)
+    }
+
+    /// Makes `response` wait for the certificate that the primary attaches, if one is likely to come.
+    pub(crate) fn expect_attachment(&self, mut response: Response) -> Response {
+        if response.attachment.is_none() && self.shared.dispatch.expects_acknowledgement() {
+            response.attachment = Some(bytes::Bytes::new());
+        }
+        response
+    }
+
+    /// Returns the number under which validators attach each certificate once, if the client needs them.
+    pub(crate) fn get_certificate_session(&self) -> Option<u64> {
+        let session_id = self.shared.finality.session_id;
+        self.shared.options.verify_proofs.then_some(session_id)
     }
 
     async fn download_finalization(

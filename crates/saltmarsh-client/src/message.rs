@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http_body_util::Full;
 use saltmarsh_api::paths::build_path;
 use saltmarsh_api::{ErrorCode, ErrorResponse};
 use saltmarsh_types::{BatchKey, Decode, Height, ValidatorId};
@@ -63,6 +64,10 @@ impl Request {
         if !query.is_empty() {
             target.extend(["?", &query]);
         }
+        Self::from_target(route, target)
+    }
+
+    pub(crate) fn from_target(route: &'static str, target: String) -> Self {
         Self {
             route,
             target,
@@ -82,6 +87,11 @@ impl Request {
         self.target
             .split(['?', '&'])
             .find_map(|parameter| parameter.strip_prefix("min_height=")?.parse().ok())
+    }
+
+    pub(crate) fn build_body(&self) -> Full<Bytes> {
+        let body = self.body.as_ref().map(|(_, body)| body.clone());
+        body.unwrap_or_default().into()
     }
 
     pub(crate) fn with_bulk_lane(self, max_response_bytes: usize) -> Self {

@@ -231,8 +231,7 @@ impl Dispatcher {
     pub fn handle_acceptance(&mut self, now: Time, id: AttemptId, acceptance: Acceptance) {
         self.record_finalized_height(now, acceptance.finalized_height);
         if !acceptance.is_ready {
-            // It counts as silent, because it may be cut off from the others.
-            return self.validators.record_not_ready(now, id.validator);
+            return self.handle_stall_report(now, id);
         }
         self.validators.record_acceptance(id.validator);
         let Some(submission) = self.submissions.get_mut(&id.submission) else {

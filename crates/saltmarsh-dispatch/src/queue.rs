@@ -42,6 +42,11 @@ impl IngressQueue {
         self.silent_from = now + get_transmission_time(self.unaccepted_bytes);
     }
 
+    /// A validator that reports a stall may be cut off from the others, so it counts as silent at once.
+    pub fn record_stall(&mut self) {
+        self.silent_from = Time::ZERO;
+    }
+
     /// Returns since when the validator owes an acceptance, and has not answered.
     pub fn get_silence_start(&self) -> Option<Time> {
         (self.unaccepted_bytes > 0).then_some(self.silent_from)

@@ -227,11 +227,16 @@ impl Fixture {
             ) {
                 (Some(Fault::Down), _) => Answer::Failed(Failure::Down),
                 (Some(Fault::Silent | Fault::Withhold), _) => return true,
-                (_, Some(&final_ms)) if final_ms.max(self.resumed_ms) + delay_ms <= self.time_ms && !self.is_stalled => {
+                (_, Some(&final_ms))
+                    if final_ms.max(self.resumed_ms) + delay_ms <= self.time_ms
+                        && !self.is_stalled =>
+                {
                     let started_ms = self.start_times_ms.remove(&id.submission);
                     self.latencies_ms
                         .extend(started_ms.map(|started_ms| self.time_ms - started_ms));
-                    Answer::Executed { is_new: accepted_ms < final_ms }
+                    Answer::Executed {
+                        is_new: accepted_ms < final_ms,
+                    }
                 }
                 _ => return true,
             };

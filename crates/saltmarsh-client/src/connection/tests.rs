@@ -19,7 +19,9 @@ async fn bind_listener() -> (TcpListener, SocketAddr) {
 
 /// Sends a request to `url`, and returns the connection that arrives at `listener`.
 async fn accept_request(client: &HttpClient, url: &str, listener: &TcpListener) -> TcpStream {
-    let request = http::Request::get(url).body(Full::default()).unwrap();
+    let request = http::Request::get(url)
+        .body(Either::Left(Full::default()))
+        .unwrap();
     tokio::spawn(client(request));
     let accepted = timeout(TIMEOUT, listener.accept()).await;
     accepted.unwrap().unwrap().0

@@ -8,7 +8,7 @@ use super::verification::PendingClient;
 /// Bounds the connections that a server with a tiny limit causes. With nginx's default, they carry 4,096 requests.
 const MAX_CONNECTIONS: usize = 32;
 
-/// A request holds a clone until its response begins.
+/// A request holds a clone until its response ends.
 #[derive(Clone)]
 pub(super) struct ConnectionLease(pub Arc<PendingClient>);
 

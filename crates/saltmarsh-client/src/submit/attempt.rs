@@ -1,22 +1,28 @@
-//! One attempt of a submission: sends the request to one validator and checks its answer.
-
-use std::sync::atomic::Ordering;
+//! The attempts that the waiting task sends itself, and the check of any status that a validator states.
 
 use futures_util::FutureExt;
 use saltmarsh_api::{
-    BatchResponse, BatchStatus, ClaimRequest, ErrorCode, ErrorResponse, Execution, SubmitQuery,
+    BatchQuery, BatchResponse, BatchStatus, ClaimRequest, ErrorCode, ErrorResponse, Execution,
+    SubmitQuery,
 };
-use saltmarsh_dispatch::{Acceptance, AttemptId};
+use saltmarsh_dispatch::{Acceptance, AttemptId, COPY_ANSWER_DELAY};
 use saltmarsh_types::{Claims, Decode, Height};
 use tokio::time::Instant;
 
-use super::{LONG_POLL_TIME, Target};
-use crate::reads::build_submit_request;
+use super::Target;
+use crate::endpoint::Endpoint;
+use crate::mailbox::StatedStatus;
+use crate::reads::{build_status_request, build_submit_request};
+use crate::stream::LONG_POLL_TIME;
 use crate::{ClientError, Request, Response};
 
 pub(super) enum Status {
     /// A batch with the key executed. It is proven unless verification is off.
-    Executed(Execution),
+    Executed {
+        execution: Execution,
+        /// Whether it was not final yet when the request arrived.
+        is_new: bool,
+    },
     /// The validator states that none executed. Only the end of the validity range is proven.
     Expired,
     NotFinal {
@@ -26,55 +32,76 @@ pub(super) enum Status {
 }
 
 impl Target<'_> {
+    fn build_request(&self, is_copy: bool) -> Request {
+        let wait_ms = Some(LONG_POLL_TIME.as_millis() as u64);
+        let include_claims = self.client.shared.options.verify_proofs.then_some(true);
+        let request = match &self.mailbox.batch {
+            Some(batch) => build_submit_request(
+                batch,
+                SubmitQuery {
+                    wait_ms,
+                    include_claims,
+                },
+            ),
+            None => build_status_request(
+                self.key,
+                BatchQuery {
+                    wait_ms,
+                    include_claims,
+                    ..BatchQuery::default()
+                },
+            ),
+        };
+        Request {
+            certificate_session: self.client.get_certificate_session().filter(|_| !is_copy),
+            ..request
+        }
+    }
+
     /// Tells the dispatcher when the response head arrives, and then waits for the body.
-    async fn send_request(
+    pub(super) async fn send_request(
         &self,
+        endpoint: &Endpoint,
         id: AttemptId,
-        request: &Request,
-    ) -> Result<Response, ClientError> {
-        let dispatch = &self.client.shared.dispatch;
-        let endpoint = dispatch.pool.find_endpoint(id.validator);
-        let endpoint = endpoint.ok_or(ClientError::UnknownValidator(id.validator))?;
-        let head = endpoint.start_request(request).await?;
+        is_copy: bool,
+    ) -> Result<Status, ClientError> {
+        let (request, sent_at) = (self.build_request(is_copy), Instant::now());
+        let head = endpoint.start_request(&request).await?;
         if head.status.is_success() {
-            self.is_accepted.store(true, Ordering::Relaxed);
+            self.mailbox.record_acceptance();
             let acceptance = Acceptance {
                 finalized_height: head.finalized_height,
                 is_ready: head.is_ready,
             };
-            dispatch.update(|dispatcher, now| {
+            self.client.shared.dispatch.update(|dispatcher, now| {
                 dispatcher.record_round_trip(id.validator, head.round_trip);
                 dispatcher.handle_acceptance(now, id, acceptance);
             });
         }
-        head.read_body().await?.check_status()
+        let response = head.read_body().await?.check_status()?;
+        self.check_status((response.parse_json()?, response), sent_at, is_copy)
+            .await
     }
 
-    pub(super) async fn run_attempt(
+    pub(super) async fn check_status(
         &self,
-        id: AttemptId,
+        (body, response): StatedStatus,
+        sent_at: Instant,
         is_copy: bool,
     ) -> Result<Status, ClientError> {
-        let started_at = Instant::now();
-        let copied_batch = self.batch.filter(|_| is_copy);
-        let copy = copied_batch.map(|batch| build_submit_request(batch, SubmitQuery::default()));
-        let response = self
-            .send_request(id, copy.as_ref().unwrap_or(&self.request))
-            .await?;
-        if is_copy {
-            return Ok(Status::NotFinal { has_waited: true });
-        }
-        let body: BatchResponse = response.parse_json()?;
         let should_verify = self.client.shared.options.verify_proofs;
         let code = match &body.status {
             BatchStatus::Final(stated) | BatchStatus::Conflict(stated) => {
+                if is_copy {
+                    tokio::time::sleep(COPY_ANSWER_DELAY).await;
+                }
                 if should_verify {
                     // Boxed, so that an attempt is small while it waits.
                     self.verify_execution(stated, &body, &response)
                         .boxed()
                         .await?;
                 }
-                if self.batch.is_some_and(|batch| {
+                if self.mailbox.batch.as_ref().is_some_and(|batch| {
                     batch.digest() == stated.digest
                         && batch.receipt_count() != stated.outcomes.len()
                 }) {
@@ -82,7 +109,10 @@ impl Target<'_> {
                         "the number of outcomes differs from the number of transfers",
                     ));
                 }
-                return Ok(Status::Executed(stated.clone()));
+                return Ok(Status::Executed {
+                    execution: stated.clone(),
+                    is_new: response.finalized_height < stated.height,
+                });
             }
             BatchStatus::Expired => {
                 if should_verify {
@@ -93,18 +123,19 @@ impl Target<'_> {
                 return Ok(Status::Expired);
             }
             BatchStatus::Pending | BatchStatus::Unknown => {
-                let has_waited = started_at.elapsed() >= LONG_POLL_TIME / 2;
+                let has_waited = sent_at.elapsed() >= LONG_POLL_TIME / 2;
                 return Ok(Status::NotFinal { has_waited });
             }
             BatchStatus::HistoryPruned => ErrorCode::HistoryPruned,
             BatchStatus::HistoryUnavailable => ErrorCode::HistoryUnavailable,
         };
+        let validator = response.validator;
         let response = ErrorResponse {
             finalized_height: Some(body.finalized_height),
             ..ErrorResponse::new(code, "it lacks blocks in which the batch may have executed")
         };
         Err(ClientError::Api {
-            validator: id.validator,
+            validator,
             response,
         })
     }

@@ -1,26 +1,33 @@
-//! Sends the requests of one submission on its caller's task, as the dispatcher decides.
+//! Resolves a submission on its caller's task, if its first event is not a verified acknowledgement.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{AbortHandle, Fuse, FusedFuture, abortable};
+use futures_util::future::{AbortHandle, BoxFuture, Fuse, FusedFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use saltmarsh_api::{ErrorCode, Execution};
-use saltmarsh_dispatch::{Action, Answer, AttemptId, Failure, SubmissionId, SubmissionRequest};
-use saltmarsh_types::{Height, ValidatorId};
-use tokio::sync::mpsc::UnboundedReceiver;
+use saltmarsh_dispatch::{Action, Answer, AttemptId, Failure};
+use saltmarsh_types::ValidatorId;
 
 use super::Target;
 use super::attempt::Status;
 use super::reports::Reports;
 use crate::dispatch::classify_failure;
+use crate::endpoint::Endpoint;
 use crate::hedge::{is_access_error, is_validator_specific};
+use crate::mailbox::{Event, StreamResult};
 use crate::retry::{DEFAULT_RETRY_DELAY, get_retry_delay};
 use crate::{ClientError, SubmitError, TransportError};
 
+/// `None` if the attempt was cancelled.
+type Completion = Option<(
+    AttemptId,
+    Option<Arc<Endpoint>>,
+    Result<Status, ClientError>,
+)>;
 type Resolution = Result<Execution, SubmitError>;
 
 /// How long a refusal waits for the answers to the attempts that are still open.
@@ -41,49 +48,41 @@ fn excludes_acceptance(error: &ClientError) -> bool {
 
 pub(super) struct SubmissionDriver<'a> {
     target: &'a Target<'a>,
-    id: SubmissionId,
-    actions: UnboundedReceiver<Action>,
-    /// Refusals from below this height, which the caller has already seen, do not count.
-    min_height: Height,
+    /// The requests of this task, and its checks of the statuses from streams.
+    attempts: FuturesUnordered<BoxFuture<'a, Completion>>,
+    abort_handles: BTreeMap<AttemptId, AbortHandle>,
+    /// They wait while the reports would end the submission.
+    deferred_actions: Vec<Action>,
     reports: Reports,
-    /// The attempts that a validator may have accepted, as far as the client knows.
-    unrefused_count: usize,
-    last_error: Option<ClientError>,
+    last_error: &'a mut Option<Box<ClientError>>,
 }
 
 impl<'a> SubmissionDriver<'a> {
-    pub fn new(target: &'a Target<'a>, first_validator: Option<ValidatorId>) -> Self {
-        let request = SubmissionRequest {
-            batch_size_bytes: target.batch.map(|batch| batch.encoding().len()),
-            first_validator,
-        };
-        let (id, actions) = target.client.shared.dispatch.start_submission(request);
+    pub fn new(target: &'a Target<'a>, last_error: &'a mut Option<Box<ClientError>>) -> Self {
         Self {
             target,
-            id,
-            actions,
-            min_height: target.client.min_height(),
+            attempts: FuturesUnordered::new(),
+            abort_handles: BTreeMap::new(),
+            deferred_actions: Vec::new(),
             reports: Reports::default(),
-            unrefused_count: 0,
-            last_error: None,
+            last_error,
         }
     }
 
-    pub async fn resolve_status(mut self, timeout: Duration) -> Resolution {
-        let result = tokio::time::timeout(timeout, self.run_attempts()).await;
-        result.unwrap_or_else(|_| {
-            let pool = &self.target.client.shared.dispatch.pool;
-            Err(SubmitError::Unresolved {
-                key: self.target.key,
-                cause: pool.build_timeout_error(timeout, self.last_error.take()),
-            })
-        })
+    pub async fn run(mut self, first_event: Event) -> Resolution {
+        let execution = match self.handle_event(first_event) {
+            Some(execution) => execution,
+            None => self.run_attempts().await?,
+        };
+        let dispatch = &self.target.client.shared.dispatch;
+        for validator in self.reports.list_reporters() {
+            dispatch.record_failure(validator, Failure::Faulty);
+        }
+        Ok(execution)
     }
 
     async fn run_attempts(&mut self) -> Resolution {
-        let target = self.target;
-        let mut attempts = FuturesUnordered::new();
-        let mut abort_handles: BTreeMap<AttemptId, AbortHandle> = BTreeMap::new();
+        let (target, mailbox) = (self.target, &self.target.mailbox);
         let (mut epoch_check, mut is_epoch_confirmed) = (Fuse::terminated(), false);
         let (mut answer_timeout, mut has_waited) = (pin!(Fuse::terminated()), false);
         loop {
@@ -94,15 +93,14 @@ impl<'a> SubmissionDriver<'a> {
                 }
                 failure => matches!(failure, Some(SubmitError::Expired(_))),
             };
-            let is_undecided = failure.is_none();
             match failure {
-                None => {}
+                None => self.perform_actions(),
                 Some(_) if !epoch_check.is_terminated() => {}
                 Some(_) if is_statement && !is_epoch_confirmed => {
                     epoch_check = target.client.confirm_epoch(Duration::MAX).fuse();
                 }
-                Some(SubmitError::Refused { key, cause }) if self.unrefused_count > 0 => {
-                    if has_waited || attempts.is_empty() {
+                Some(SubmitError::Refused { key, cause }) if mailbox.has_unrefused_attempt() => {
+                    if has_waited || !mailbox.has_open_attempt() {
                         return Err(SubmitError::Unresolved { key, cause });
                     }
                     if answer_timeout.is_terminated() {
@@ -113,13 +111,13 @@ impl<'a> SubmissionDriver<'a> {
             }
             tokio::select! {
                 biased;
-                Some(completion) = attempts.next() => {
-                    let Ok((id, endpoint, result)) = completion else { continue };
-                    if let Some(endpoint) = endpoint {
-                        self.reports.record_source(endpoint);
+                Some(completion) = self.attempts.next() => {
+                    if let Some(execution) = self.handle_completion(completion) {
+                        return Ok(execution);
                     }
-                    abort_handles.remove(&id);
-                    if let Some(execution) = self.handle_result(id, result) {
+                }
+                event = mailbox.receive_event() => {
+                    if let Some(execution) = self.handle_event(event) {
                         return Ok(execution);
                     }
                 }
@@ -128,32 +126,83 @@ impl<'a> SubmissionDriver<'a> {
                     is_epoch_confirmed = true;
                 }
                 () = &mut answer_timeout => has_waited = true,
-                Some(action) = self.actions.recv(), if is_undecided => match action {
-                    Action::Submit(id) | Action::Copy(id) => {
-                        self.unrefused_count += 1;
-                        let is_copy = action == Action::Copy(id);
-                        let (attempt, handle) = abortable(async move {
-                            let endpoint = target.client.shared.dispatch.pool.find_endpoint(id.validator);
-                            (id, endpoint, target.run_attempt(id, is_copy).await)
-                        });
-                        attempts.push(attempt);
-                        abort_handles.insert(id, handle);
-                    }
-                    Action::Cancel(id) => abort_handles.remove(&id).iter().for_each(AbortHandle::abort),
-                    Action::CheckHealth(_) => unreachable!("a health check has no submission"),
-                }
             }
         }
     }
 
-    fn handle_result(
-        &mut self,
-        id: AttemptId,
-        result: Result<Status, ClientError>,
-    ) -> Option<Execution> {
-        self.unrefused_count -= usize::from(result.as_ref().is_err_and(excludes_acceptance));
+    fn handle_event(&mut self, event: Event) -> Option<Execution> {
+        match event {
+            Event::Executed(execution) => return Some(execution),
+            Event::Request(action) => self.deferred_actions.push(action),
+            Event::Answered(answer) => {
+                let StreamResult {
+                    id,
+                    is_copy,
+                    sent_at,
+                    endpoint,
+                    result,
+                } = *answer;
+                let status = match result {
+                    Ok(status) => status,
+                    Err(error) => {
+                        return self.handle_completion(Some((id, Some(endpoint), Err(error))));
+                    }
+                };
+                let target = self.target;
+                self.attempts.push(Box::pin(async move {
+                    let result = target.check_status(status, sent_at, is_copy).await;
+                    Some((id, Some(endpoint), result))
+                }));
+            }
+        }
+        None
+    }
+
+    fn perform_actions(&mut self) {
+        let target = self.target;
+        for action in self.deferred_actions.drain(..) {
+            match action {
+                Action::Submit(id) | Action::Copy(id) => {
+                    target.mailbox.record_attempt(id, None);
+                    let (attempt, handle) = abortable(async move {
+                        let endpoint = target
+                            .client
+                            .shared
+                            .dispatch
+                            .pool
+                            .find_endpoint(id.validator);
+                        let is_copy = action == Action::Copy(id);
+                        let result = match &endpoint {
+                            Some(endpoint) => target.send_request(endpoint, id, is_copy).await,
+                            None => Err(ClientError::UnknownValidator(id.validator)),
+                        };
+                        (id, endpoint, result)
+                    });
+                    self.attempts.push(attempt.map(Result::ok).boxed());
+                    self.abort_handles.insert(id, handle);
+                }
+                Action::Cancel(id) => self
+                    .abort_handles
+                    .remove(&id)
+                    .iter()
+                    .for_each(AbortHandle::abort),
+                Action::CheckHealth(_) => unreachable!("a health check has no submission"),
+            }
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion) -> Option<Execution> {
+        let is_refusal =
+            |(_, _, result): &(_, _, Result<_, _>)| result.as_ref().is_err_and(excludes_acceptance);
+        let mailbox = &self.target.mailbox;
+        mailbox.record_end(completion.as_ref().is_some_and(is_refusal));
+        let (id, endpoint, result) = completion?;
+        self.abort_handles.remove(&id);
+        if let Some(endpoint) = endpoint {
+            self.reports.record_source(endpoint);
+        }
         let answer = match &result {
-            Ok(Status::Executed(execution)) => Answer::Executed(execution.height),
+            Ok(Status::Executed { is_new, .. }) => Answer::Executed { is_new: *is_new },
             Ok(Status::Expired) => {
                 self.reports.record_expiry(id.validator);
                 self.build_report_answer()
@@ -164,19 +213,15 @@ impl<'a> SubmissionDriver<'a> {
             },
             Err(error) => self.classify_error(id.validator, error),
         };
-        let dispatch = &self.target.client.shared.dispatch;
-        dispatch.update(|dispatcher, now| dispatcher.handle_answer(now, id, answer));
-        if let Ok(Status::Executed(execution)) = result {
-            for validator in self.reports.list_reporters() {
-                dispatch.record_failure(validator, Failure::Faulty);
-            }
-            return Some(execution);
+        self.target.client.shared.dispatch.handle_answer(id, answer);
+        match result {
+            Ok(Status::Executed { execution, .. }) => Some(execution),
+            _ => None,
         }
-        None
     }
 
     fn is_accepted(&self) -> bool {
-        self.target.is_accepted.load(Ordering::Relaxed)
+        self.target.mailbox.is_accepted()
     }
 
     fn build_report_answer(&self) -> Answer {
@@ -186,7 +231,7 @@ impl<'a> SubmissionDriver<'a> {
     }
 
     fn classify_error(&mut self, validator: ValidatorId, error: &ClientError) -> Answer {
-        self.last_error = Some(error.clone());
+        *self.last_error = Some(Box::new(error.clone()));
         let is_definitive = match error {
             ClientError::Api { response, .. } if is_validator_specific(response.code) => true,
             // A batch from the future becomes valid by itself, and one that a validator accepted
@@ -194,7 +239,7 @@ impl<'a> SubmissionDriver<'a> {
             ClientError::Api { response, .. } => {
                 !response.code.is_retryable()
                     && response.code != ErrorCode::BatchNotYetValid
-                    && response.finalized_height >= Some(self.min_height)
+                    && response.finalized_height >= Some(self.target.min_height)
                     && !self.is_accepted()
             }
             _ => false,
@@ -209,15 +254,5 @@ impl<'a> SubmissionDriver<'a> {
             },
             Some(failure) => Answer::Failed(failure),
         }
-    }
-}
-
-impl Drop for SubmissionDriver<'_> {
-    fn drop(&mut self) {
-        self.target
-            .client
-            .shared
-            .dispatch
-            .remove_submission(self.id);
     }
 }

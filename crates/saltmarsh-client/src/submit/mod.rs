@@ -7,19 +7,17 @@ mod attempt;
 mod driver;
 mod reports;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_api::{BatchQuery, Execution, SubmitQuery};
-use saltmarsh_types::{Batch, BatchKey, ValidatorId};
+use saltmarsh_api::Execution;
+use saltmarsh_dispatch::SubmissionId;
+use saltmarsh_types::{Batch, BatchKey, Height, ValidatorId};
 
 use driver::SubmissionDriver;
 
-use crate::reads::{build_status_request, build_submit_request};
-use crate::{Client, Request, SubmitError};
-
-/// The `wait_ms` of each attempt. An outstanding long poll is answered as soon as a stall ends.
-const LONG_POLL_TIME: Duration = Duration::from_secs(30);
+use crate::mailbox::{Event, Mailbox};
+use crate::{Client, SubmitError};
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SubmitOptions {
@@ -31,17 +29,24 @@ pub struct SubmitOptions {
     pub timeout: Option<Duration>,
 }
 
-/// What all attempts of one submission share.
+/// What all attempts of one submission share. Dropping it ends the submission.
 struct Target<'a> {
-    client: Client,
+    client: &'a Client,
+    id: SubmissionId,
     key: BatchKey,
-    /// `None` if only the status is requested.
-    batch: Option<&'a Batch>,
-    request: Request,
-    /// Whether any validator has accepted the request.
-    is_accepted: AtomicBool,
+    mailbox: Arc<Mailbox>,
+    /// Refusals from below this height, which the caller has already seen, do not count.
+    min_height: Height,
     /// Whether no earlier submission, of this or another process, can have had the batch ID.
     is_first_submission: bool,
+}
+
+impl Drop for Target<'_> {
+    fn drop(&mut self) {
+        if self.mailbox.close() {
+            self.client.shared.dispatch.remove_submission(self.id);
+        }
+    }
 }
 
 impl Client {
@@ -59,10 +64,7 @@ impl Client {
         options: SubmitOptions,
     ) -> Result<Execution, SubmitError> {
         let key = batch.key();
-        let request = build_submit_request(batch, self.build_submit_query());
-        let execution = self
-            .resolve_batch(key, Some(batch), request, options)
-            .await?;
+        let execution = self.resolve_batch(key, Some(batch), options).await?;
         if execution.digest != batch.digest() {
             return Err(SubmitError::Conflict { key, execution });
         }
@@ -72,58 +74,46 @@ impl Client {
     /// Waits until a batch with `key` is final or `key` has expired, without submitting anything.
     /// The result's digest identifies the content that executed.
     pub async fn wait_for_batch(&self, key: BatchKey) -> Result<Execution, SubmitError> {
-        let SubmitQuery {
-            wait_ms,
-            include_claims,
-        } = self.build_submit_query();
-        let request = build_status_request(
-            key,
-            BatchQuery {
-                wait_ms,
-                include_claims,
-                ..BatchQuery::default()
-            },
-        );
-        self.resolve_batch(key, None, request, SubmitOptions::default())
+        self.resolve_batch(key, None, SubmitOptions::default())
             .await
-    }
-
-    fn build_submit_query(&self) -> SubmitQuery {
-        SubmitQuery {
-            wait_ms: Some(LONG_POLL_TIME.as_millis() as u64),
-            include_claims: self.shared.options.verify_proofs.then_some(true),
-        }
     }
 
     async fn resolve_batch(
         &self,
         key: BatchKey,
         batch: Option<&Batch>,
-        request: Request,
         options: SubmitOptions,
     ) -> Result<Execution, SubmitError> {
+        let (shared, mailbox) = (&self.shared, Mailbox::new(batch.cloned()));
+        let unpinned = self.pinned_validator.map(|_| self.unpin_validator());
+        let first_validator = options.first_validator.or(self.pinned_validator);
         let target = Target {
-            client: self.unpin_validator(),
+            client: unpinned.as_ref().unwrap_or(self),
             key,
-            batch,
-            request: Request {
-                certificate_session: self
-                    .shared
-                    .options
-                    .verify_proofs
-                    .then_some(self.shared.finality.session_id),
-                ..request
-            },
-            is_accepted: AtomicBool::new(false),
-            is_first_submission: batch.is_some() && self.shared.chain_time.take_unsent_id(key.id),
+            min_height: self.min_height(),
+            is_first_submission: batch.is_some() && shared.chain_time.take_unsent_id(key.id),
+            id: shared
+                .dispatch
+                .start_submission(mailbox.clone(), first_validator),
+            mailbox,
         };
-        let timeout = options
-            .timeout
-            .unwrap_or(self.shared.options.submit_timeout);
-        let execution =
-            SubmissionDriver::new(&target, options.first_validator.or(self.pinned_validator))
-                .resolve_status(timeout)
-                .await?;
+        let mut last_error = None;
+        let resolution = async {
+            match target.mailbox.receive_event().await {
+                Event::Executed(execution) => Ok(execution),
+                // Boxed, because it is large and most submissions never need it.
+                event => Box::pin(SubmissionDriver::new(&target, &mut last_error).run(event)).await,
+            }
+        };
+        let timeout = options.timeout.unwrap_or(shared.options.submit_timeout);
+        let result = tokio::time::timeout(timeout, resolution).await;
+        let execution = result.map_err(|_| SubmitError::Unresolved {
+            key,
+            cause: shared
+                .dispatch
+                .pool
+                .build_timeout_error(timeout, last_error.map(|error| *error)),
+        })??;
         self.raise_min_height(execution.height);
         Ok(execution)
     }

@@ -116,7 +116,7 @@ impl Reports {
         voters.retain(|id| self.invalidity_reporters.contains(id) && has_current_url(id));
         let is_unexecuted = target.is_first_submission
             || voters.len() >= client.get_required_count(Confirmation::Configured);
-        let is_refused = target.batch.is_some() && !is_accepted && !is_old && is_unexecuted;
+        let is_refused = target.mailbox.batch.is_some() && !is_accepted && !is_old && is_unexecuted;
         Some(match find_most_common(&self.refusals).cloned() {
             Some(cause) if is_refused => SubmitError::Refused { key, cause },
             Some(cause) if expiry_count == 0 => SubmitError::Unresolved { key, cause },

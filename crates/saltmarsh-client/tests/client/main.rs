@@ -14,4 +14,5 @@ mod overload;
 mod reads;
 mod restarts;
 mod signers;
+mod streams;
 mod support;

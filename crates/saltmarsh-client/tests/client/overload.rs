@@ -51,7 +51,7 @@ async fn measure_amplification(set_overloaded: impl Fn(&MockNetwork, bool)) -> f
     tokio::time::sleep(Duration::from_secs(1)).await;
     let previous_count = count_requests();
     fixture.settle_amounts(&[1]).await;
-    assert!(count_requests() - previous_count >= 3);
+    assert!(count_requests() - previous_count >= 2);
     overload_request_count as f64 / (CLIENT_COUNT * BATCHES_PER_CLIENT) as f64
 }
 

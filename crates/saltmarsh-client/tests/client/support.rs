@@ -30,11 +30,19 @@ pub struct Recorder {
     pub results: Mutex<Vec<(&'static str, Result<u16, TransportError>)>>,
 }
 
+/// A batch has the route `BATCHES`, whether or not it is on a stream.
+fn get_route(exchange: &Exchange<'_>) -> &'static str {
+    match exchange.request.route {
+        api::paths::BATCH_STREAM => api::paths::BATCHES,
+        route => route,
+    }
+}
+
 impl Observer for Recorder {
     fn observe_request(&self, exchange: &Exchange<'_>) {
         self.requests.lock().push(RecordedRequest {
             validator: exchange.validator,
-            route: exchange.request.route,
+            route: get_route(exchange),
             target: exchange.request.target.clone(),
             body: exchange.request.body.clone().map(|(_, body)| body),
             started_at: exchange.started_at,
@@ -52,7 +60,7 @@ impl Observer for Recorder {
         *self.attachment_count.lock() +=
             usize::from(attachment.is_some_and(|bytes| !bytes.is_empty()));
         self.results.lock().push((
-            exchange.request.route,
+            get_route(exchange),
             result.map(|response| response.status).map_err(Clone::clone),
         ));
     }

@@ -116,8 +116,18 @@ impl Dispatcher {
     }
 
     pub(super) fn has_late_batch(&self, now: Time) -> bool {
-        let mut times = self.queues.values().filter_map(IngressQueue::get_oldest_time);
+        let mut times = self
+            .queues
+            .values()
+            .filter_map(IngressQueue::get_oldest_time);
         times.any(|time| time + self.get_finality_timeout() <= now)
+    }
+
+    /// Whether the primary has batches, and none of them is late.
+    pub fn expects_acknowledgement(&self, now: Time) -> bool {
+        let queue = self.get_primary().and_then(|id| self.queues.get(&id));
+        let oldest_time = queue.and_then(IngressQueue::get_oldest_time);
+        oldest_time.is_some_and(|time| now < time + self.get_finality_timeout())
     }
 
     pub(super) fn review_queues(&mut self, now: Time) {
@@ -159,11 +169,25 @@ impl Dispatcher {
     ) {
         let queue = self.queues.get(&validator);
         let silence_start = queue.and_then(IngressQueue::get_silence_start);
-        if silence_start.is_some_and(|time| time + ACCEPTANCE_TIMEOUT <= sent_at)
+        if silence_start.is_some_and(|time| time <= sent_at.saturating_sub(ACCEPTANCE_TIMEOUT))
             && self.evidence.admit_suspicion(now)
         {
             self.evidence.hedging_since = None;
             self.handle_failure(now, validator, Failure::Down);
+        }
+    }
+
+    pub(super) fn handle_stall_report(&mut self, now: Time, id: AttemptId) {
+        self.validators.record_not_ready(now, id.validator);
+        if let Some(queue) = self.queues.get_mut(&id.validator) {
+            queue.record_stall();
+        }
+        if let Some(submission) = self.submissions.get(&id.submission)
+            && submission
+                .list_open_attempts()
+                .any(|other| other.is_accepted)
+        {
+            self.replace_silent_validator(now, id.validator, now);
         }
     }
 
@@ -267,7 +291,8 @@ impl Dispatcher {
         else {
             return;
         };
-        let (is_hedged, is_exclusive) = (submission.hedge_count > 0, submission.attempts.len() == 1);
+        let (is_hedged, is_exclusive) =
+            (submission.hedge_count > 0, submission.attempts.len() == 1);
         if let Some(queue) = self.queues.get_mut(&id.validator) {
             queue.record_answer(now);
             if is_new && is_exclusive {

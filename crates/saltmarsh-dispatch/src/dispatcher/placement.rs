@@ -150,12 +150,20 @@ impl Dispatcher {
     }
 
     /// Sends the request to `validator`, and relies on it from now on.
-    pub(super) fn assign_submission(&mut self, now: Time, id: SubmissionId, validator: ValidatorId) {
+    pub(super) fn assign_submission(
+        &mut self,
+        now: Time,
+        id: SubmissionId,
+        validator: ValidatorId,
+    ) {
         self.set_position(id, Position::Detached);
         self.start_attempt(now, id, validator, Action::Submit);
         let submission = self.submissions.get_mut(&id);
         let submission = submission.expect("it has just got an attempt");
-        let Some(size_bytes) = submission.batch_size_bytes.filter(|_| !submission.is_query()) else {
+        let Some(size_bytes) = submission
+            .batch_size_bytes
+            .filter(|_| !submission.is_query())
+        else {
             let deadline = now + self.get_acceptance_timeout(validator);
             return self.set_position(id, Position::Scheduled(deadline));
         };

@@ -4,6 +4,7 @@
 mod identity;
 mod ledger;
 mod routes;
+mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +59,8 @@ pub enum Behavior {
     PruneFinalizations,
     /// Reports every transfer as rejected, with the genuine proof.
     FalseOutcome,
+    /// Acknowledges each batch of a stream under the sequence number of the next one.
+    FalseSequence,
     /// Drops batches and answers with the status and proof of the ledger's first batch.
     SubstituteBatch,
     /// Drops batches and reports them as expired.
@@ -114,9 +117,14 @@ pub enum Behavior {
 pub struct MockValidator {
     /// The limit of concurrent streams on new connections.
     pub max_streams: Mutex<u32>,
+    /// As release 0.4.0 does.
+    pub lacks_stream_route: Mutex<bool>,
+    /// Whether it ignores a request body without a length, as behind some proxies.
+    pub drops_open_bodies: Mutex<bool>,
+    pub stream_count: Mutex<usize>,
     index: usize,
     /// The session ID and height of each certificate that was attached to an acknowledgement.
-    attachments: Mutex<std::collections::HashSet<(String, u64)>>,
+    pub attachments: Mutex<std::collections::HashSet<(String, u64)>>,
     ledger: Arc<Ledger>,
     behavior: Mutex<Behavior>,
     round_trip: Duration,
@@ -197,6 +205,9 @@ impl MockNetwork {
             let validator = Arc::new(MockValidator {
                 index: validators.len(),
                 attachments: Mutex::default(),
+                lacks_stream_route: Mutex::default(),
+                drops_open_bodies: Mutex::default(),
+                stream_count: Mutex::default(),
                 ledger: ledger.clone(),
                 behavior: Mutex::new(Behavior::Honest),
                 round_trip,

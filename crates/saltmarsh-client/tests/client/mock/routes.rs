@@ -29,6 +29,7 @@ const RETRY_AFTER_MS: u64 = 300;
 pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
     Router::new()
         .route(paths::BATCHES, post(submit_batch))
+        .route(paths::BATCH_STREAM, post(super::stream::submit_stream))
         .route(paths::BATCH, get(get_batch))
         .route(paths::ACCOUNT, get(get_account))
         .route(paths::STATEMENT, get(get_statement))
@@ -88,8 +89,45 @@ impl MockValidator {
         result.map_err(|_| ErrorCode::HeightNotReached)
     }
 
-    fn find_refusal(&self, request: &Request) -> Option<ErrorCode> {
-        let path = request.uri().path();
+    pub(super) fn build_error(&self, code: ErrorCode) -> ErrorResponse {
+        ErrorResponse {
+            retry_after_ms: (code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS),
+            finalized_height: self.ledger.state().get_height().into(),
+            ..ErrorResponse::new(code, "mock")
+        }
+    }
+
+    pub(super) fn admit_batch(self: &Arc<Self>, batch: Batch) {
+        match self.get_behavior() {
+            Behavior::DropBatches
+            | Behavior::WithholdAcknowledgements
+            | Behavior::WithholdCertificates
+            | Behavior::Isolated
+            | Behavior::SubstituteBatch
+            | Behavior::FalseExpiry => {}
+            Behavior::DelayBatches(delay_ms) => {
+                let validator = self.clone();
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                    validator.ledger.insert_batch(batch, validator.index);
+                });
+            }
+            _ => self.ledger.insert_batch(batch, self.index),
+        }
+    }
+
+    pub(super) fn find_refusal(&self, uri: &Uri) -> Option<ErrorCode> {
+        let path = uri.path();
+        if path == paths::BATCH_STREAM {
+            // Other refusals are frames of the stream.
+            return match self.get_behavior() {
+                _ if *self.lacks_stream_route.lock() => Some(ErrorCode::NotFound),
+                Behavior::Refuse(code @ (ErrorCode::Unauthenticated | ErrorCode::NotReady)) => {
+                    Some(code)
+                }
+                _ => None,
+            };
+        }
         let code = match self.get_behavior() {
             Behavior::Refuse(code) if ![paths::READINESS, paths::IDENTITY].contains(&path) => code,
             Behavior::WithholdTransitions if path.starts_with(paths::TRANSITIONS) => {
@@ -97,7 +135,7 @@ impl MockValidator {
             }
             Behavior::HideLaterBlocks if path == paths::BATCHES => ErrorCode::InvalidSignature,
             Behavior::PruneBelow(height) if path == paths::FEED => {
-                let query = Query::<FeedQuery>::try_from_uri(request.uri()).unwrap();
+                let query = Query::<FeedQuery>::try_from_uri(uri).unwrap();
                 (query.cursor?.height.0 < height).then_some(ErrorCode::HistoryPruned)?
             }
             _ => return None,
@@ -163,7 +201,11 @@ impl MockValidator {
     }
 
     /// Returns the bytes that follow the JSON of `response`.
-    fn build_attachment(&self, response: &BatchResponse, headers: &HeaderMap) -> Vec<u8> {
+    pub(super) fn build_attachment(
+        &self,
+        response: &BatchResponse,
+        headers: &HeaderMap,
+    ) -> Vec<u8> {
         let (BatchStatus::Final(execution), Some(session_id), false) = (
             &response.status,
             headers.get(CERTIFICATE_SESSION_HEADER),
@@ -181,7 +223,11 @@ impl MockValidator {
         attachment
     }
 
-    async fn wait_for_status(&self, key: BatchKey, include_claims: bool) -> BatchResponse {
+    pub(super) async fn wait_for_status(
+        &self,
+        key: BatchKey,
+        include_claims: bool,
+    ) -> BatchResponse {
         let (key, behavior) = (self.select_key(key), self.get_behavior());
         let mut execution = match behavior {
             Behavior::FalseExpiry => None,
@@ -239,15 +285,10 @@ async fn inject_faults(
     validator.transmit_message().await.map_err(reset_stream)?;
     let timeout_code = validator.wait_for_min_height(request.uri()).await.err();
     let height = validator.ledger.state().get_height();
-    let refusal = timeout_code.or(validator.find_refusal(&request));
+    let refusal = timeout_code.or(validator.find_refusal(request.uri()));
     let mut response = match (validator.get_behavior(), refusal) {
         (_, Some(code)) => {
-            let retry_after_ms = (code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS);
-            let body = ErrorResponse {
-                retry_after_ms,
-                finalized_height: height.into(),
-                ..ErrorResponse::new(code, "mock")
-            };
+            let body = validator.build_error(code);
             (
                 StatusCode::from_u16(code.http_status()).unwrap(),
                 Json(body),
@@ -299,22 +340,7 @@ async fn submit_batch(
 ) -> Body {
     let batch = Batch::from_bytes(body).unwrap();
     let key = batch.key();
-    match validator.get_behavior() {
-        Behavior::DropBatches
-        | Behavior::WithholdAcknowledgements
-        | Behavior::WithholdCertificates
-        | Behavior::Isolated
-        | Behavior::SubstituteBatch
-        | Behavior::FalseExpiry => {}
-        Behavior::DelayBatches(delay_ms) => {
-            let validator = validator.0.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
-                validator.ledger.insert_batch(batch, validator.index);
-            });
-        }
-        _ => validator.ledger.insert_batch(batch, validator.index),
-    }
+    validator.admit_batch(batch);
     stream_status(validator.0, key, query.include_claims, headers)
 }
 

@@ -12,7 +12,8 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use saltmarsh_dispatch::{
-    Action, Answer, AttemptId, COPY_ANSWER_DELAY, Dispatcher, Failure, NetworkConfig, SubmissionId, SubmissionRequest,
+    Action, Answer, AttemptId, COPY_ANSWER_DELAY, Dispatcher, Failure, NetworkConfig, SubmissionId,
+    SubmissionRequest,
 };
 use saltmarsh_types::{Batch, BatchKey, Parameters, ValidatorId};
 
