@@ -1,5 +1,6 @@
 //! The open-loop load generator: no request waits for an earlier one.
 
+mod attempts;
 mod audit;
 mod clients;
 mod feed;
@@ -35,10 +36,9 @@ use crate::usage::{CoreTicks, ThreadMeter, ThreadTimes};
 use crate::workload::Workload;
 
 /// Few threads wake each other less often, which leaves more CPU time to local validators.
-const REQUESTS_PER_S_PER_THREAD: f64 = 4000.0;
-/// Above this rate, retries multiply the requests, and local validators use every core. The kernel
-/// then shares CPU time per thread, so the generator needs a thread per core to keep its schedule.
-const OVERLOAD_TRANSFERS_PER_S: f64 = 40_000.0;
+const READS_PER_S_PER_THREAD: f64 = 4000.0;
+const BATCHES_PER_S_PER_SHARD: f64 = 20_000.0;
+const TRANSFERS_PER_S_PER_SHARD: f64 = 200_000.0;
 const FEED_CONSUMERS_PER_THREAD: usize = 100;
 const MAX_WORKER_THREADS: usize = 16;
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,7 +47,10 @@ pub struct LoadGenerator<'a> {
     network: &'a Network,
     signer: Arc<BatchSigner>,
     clients: Arc<Clients>,
+    /// For reads.
     runtime: Runtime,
+    /// Each has one thread, which schedules and submits the batches of some participants.
+    _shards: Vec<Runtime>,
 }
 
 /// The state that all requests of a run share.
@@ -68,16 +71,19 @@ impl<'a> LoadGenerator<'a> {
     /// first batch names one of them.
     pub fn new(network: &'a Network, validators: BTreeSet<usize>) -> Result<Self> {
         let signer = Arc::new(BatchSigner::new(network, validators)?);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(count_worker_threads(&network.workload))
-            .thread_name("load")
-            .enable_all()
-            .build()?;
+        let traffic = &network.workload.traffic;
+        let read_thread_count =
+            2 + ((traffic.reads_per_s + traffic.proofs_per_s) / READS_PER_S_PER_THREAD) as usize;
+        let runtime = create_runtime("load", read_thread_count.min(MAX_WORKER_THREADS))?;
+        let shards = (0..count_shards(&network.workload)).map(|_| create_runtime("load", 1));
+        let shards = shards.collect::<Result<Vec<_>>>()?;
+        let handles = shards.iter().map(|shard| shard.handle().clone()).collect();
         Ok(Self {
             network,
-            clients: Arc::new(Clients::new(network, &signer)?),
+            clients: Arc::new(Clients::new(network, &signer, handles)?),
             signer,
             runtime,
+            _shards: shards,
         })
     }
 
@@ -95,14 +101,8 @@ impl<'a> LoadGenerator<'a> {
     pub fn run(&self, clock: RunClock, output_directory: &Path) -> Result<PathBuf> {
         let workload = &self.network.workload;
         // Pages arrive with the acknowledgements, whose measured latency must not include parsing them.
-        let feed_runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(
-                count_cores()
-                    .min(1 + self.clients.feed_consumers.len() / FEED_CONSUMERS_PER_THREAD),
-            )
-            .thread_name("feed")
-            .enable_all()
-            .build()?;
+        let feed_thread_count = 1 + self.clients.feed_consumers.len() / FEED_CONSUMERS_PER_THREAD;
+        let feed_runtime = create_runtime("feed", feed_thread_count)?;
         let recorder = self.network.create_recorder(
             output_directory,
             Role::Load,
@@ -110,6 +110,7 @@ impl<'a> LoadGenerator<'a> {
             &clock,
         )?;
         recorder.append_record(Record::Clients(self.clients.counts));
+        self.clients.attempts.start_run(clock, recorder.clone());
         let session = Arc::new(Session {
             workload: workload.clone(),
             signer: self.signer.clone(),
@@ -125,7 +126,7 @@ impl<'a> LoadGenerator<'a> {
             let dispatch_token = session.tasks.token();
             scope.spawn(|| {
                 let _dispatch_token = dispatch_token;
-                session.dispatch_batches(batches, self.runtime.handle())
+                session.distribute_batches(batches)
             });
             self.runtime.block_on(async {
                 tokio::select! {
@@ -139,33 +140,6 @@ impl<'a> LoadGenerator<'a> {
 }
 
 impl Session {
-    fn dispatch_batches(
-        self: &Arc<Self>,
-        batches: impl Iterator<Item = (crate::traffic::BatchPlan, saltmarsh_types::Batch)>,
-        runtime: &Handle,
-    ) -> Result<()> {
-        for (plan, batch) in batches {
-            loop {
-                check_interrupt()?;
-                match self.clock.get_duration_until(plan.scheduled_us) {
-                    Duration::ZERO => break,
-                    delay => std::thread::sleep(delay.min(INTERRUPT_POLL_INTERVAL)),
-                }
-            }
-            let destinations = [Some(plan.ingress), plan.duplicate_ingress]
-                .into_iter()
-                .flatten();
-            for (validator, is_duplicate) in destinations.zip([false, true]) {
-                self.tasks.spawn_on(
-                    self.clone()
-                        .submit_batch(plan, batch.clone(), validator, is_duplicate),
-                    runtime,
-                );
-            }
-        }
-        Ok(())
-    }
-
     async fn run_requests(self: &Arc<Self>, feed_runtime: &Handle) {
         self.consume_feeds_during(self.send_load(), feed_runtime)
             .await;
@@ -221,29 +195,29 @@ impl Session {
     }
 }
 
-fn count_worker_threads(workload: &Workload) -> usize {
+fn create_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count.min(count_cores()))
+        .thread_name(name)
+        .enable_all()
+        .build()?)
+}
+
+fn count_shards(workload: &Workload) -> usize {
     let traffic = &workload.traffic;
-    let transfers_per_s = workload
-        .phases
-        .iter()
-        .map(|phase| phase.transfers_per_s)
-        .fold(0.0, f64::max);
-    if transfers_per_s > OVERLOAD_TRANSFERS_PER_S {
-        return count_cores().max(2);
-    }
-    let requests_per_s =
-        transfers_per_s / traffic.batch_size.mean + traffic.reads_per_s + traffic.proofs_per_s;
-    let mut thread_count = 2 + (requests_per_s / REQUESTS_PER_S_PER_THREAD) as usize;
+    let rates = workload.phases.iter().map(|phase| phase.transfers_per_s);
+    let transfers_per_s = rates.fold(0.0, f64::max);
+    let load = transfers_per_s / traffic.batch_size.mean / BATCHES_PER_S_PER_SHARD
+        + transfers_per_s / TRANSFERS_PER_S_PER_SHARD;
+    let mut shard_count = 2 + load as usize;
     if traffic.verify_acknowledgements {
         // Every participant verifies a new block's certificate at the same time.
-        thread_count = thread_count.max(
+        shard_count = shard_count.max(
             MAX_WORKER_THREADS.min(workload.network.participants as usize)
                 / workload.get_region_count().min(2),
         );
     }
-    thread_count
-        .min(MAX_WORKER_THREADS)
-        .min(count_cores().max(2))
+    shard_count.min(MAX_WORKER_THREADS).min(count_cores())
 }
 
 fn count_cores() -> usize {

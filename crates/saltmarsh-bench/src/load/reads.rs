@@ -18,7 +18,6 @@ use crate::random::{Generator, Stream, create_generator};
 use crate::traffic::{get_sequence, list_arrivals};
 
 const MAX_RECENT_BATCHES: usize = 1024;
-const MAX_FINAL_BATCHES: usize = 1 << 16;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Query {
@@ -32,9 +31,8 @@ pub enum Query {
 #[derive(Default)]
 pub struct ReadTargets {
     recent_batches: VecDeque<BatchKey>,
-    /// A uniform sample of the acknowledged batches, with their transfer counts.
+    /// The acknowledged batches, with their transfer counts.
     final_batches: Vec<(BatchKey, u16)>,
-    final_batch_count: usize,
 }
 
 impl ReadTargets {
@@ -45,15 +43,7 @@ impl ReadTargets {
 
     pub fn add_final_batch(&mut self, batch: &Batch) {
         let target = (batch.key(), batch.receipt_count() as u16);
-        self.final_batch_count += 1;
-        if self.final_batches.len() < MAX_FINAL_BATCHES {
-            self.final_batches.push(target);
-        } else if let Some(entry) = self
-            .final_batches
-            .get_mut(rand::random_range(0..self.final_batch_count))
-        {
-            *entry = target;
-        }
+        self.final_batches.push(target);
     }
 
     fn sample_recent_batch(&self, generator: &mut Generator) -> Option<BatchKey> {

@@ -28,6 +28,8 @@ pub struct BatchSigner {
     /// The ingress validator of each participant's first batch. All generators derive the same map,
     /// so each participant has one client in the whole network.
     pub home_validators: BTreeMap<ParticipantId, usize>,
+    /// The number of batches of each participant that has one.
+    pub batch_counts: BTreeMap<ParticipantId, usize>,
     /// The batches of this signer, in order of time.
     pub plans: Vec<BatchPlan>,
     network_id: NetworkId,
@@ -42,8 +44,11 @@ impl BatchSigner {
         let batch_bytes =
             BYTES_PER_BATCH + BYTES_PER_TRANSFER * network.workload.traffic.batch_size.mean;
         let (traffic, mut home_validators) = (network.create_traffic(), BTreeMap::new());
+        let mut batch_counts = BTreeMap::new();
         let is_own_plan = |plan: &BatchPlan| {
-            let entry = home_validators.entry(traffic.get_signer(plan));
+            let participant = traffic.get_signer(plan);
+            *batch_counts.entry(participant).or_default() += 1;
+            let entry = home_validators.entry(participant);
             validators.contains(entry.or_insert(plan.ingress))
         };
         let plans = Vec::from_iter(traffic.list_plans().filter(is_own_plan));
@@ -53,6 +58,7 @@ impl BatchSigner {
         Ok(Self {
             traffic,
             home_validators,
+            batch_counts,
             validators,
             network_id: *network.genesis.network_id(),
             keys: network.read_participant_keys()?,

@@ -1,92 +1,29 @@
-//! Submits one batch with the SDK's default retries, and records every attempt's result.
+//! Submits each batch at its time, with the SDK's default retries, and records its result.
 
-use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use bytes::Bytes;
-use saltmarsh_api::{BatchResponse, BatchStatus, ErrorCode, ErrorResponse};
-use saltmarsh_client::{
-    ClientOptions, Exchange, Observer, Response, SubmitError, SubmitOptions, TransportError,
-};
+use anyhow::Result;
+use saltmarsh_client::{ClientOptions, SubmitError, SubmitOptions};
 use saltmarsh_types::{Batch, ValidatorId};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio_util::task::TaskTracker;
 
-use super::{Session, classify_error, classify_transport_error};
-use crate::history::{BatchResult, Execution, FailedAttempt, OutcomeRuns, Record, Submission};
-use crate::traffic::{BatchPlan, get_sequence};
+use super::{INTERRUPT_POLL_INTERVAL, Session, classify_error};
+use crate::clock::{MILLISECOND, Microseconds};
+use crate::history::{BatchResult, Execution, OutcomeRuns, Record, Submission};
+use crate::interrupt::check_interrupt;
+use crate::traffic::BatchPlan;
 
-tokio::task_local! {
-    static SUBMISSION: SubmissionState;
-}
+/// Each shard gets the batches of this period at once.
+const CHUNK_DURATION: Microseconds = 20 * MILLISECOND;
+/// It gets them this long in advance, so that a delay of the distributing thread delays no batch.
+const CHUNK_LEAD_TIME: Microseconds = 500 * MILLISECOND;
+/// Reads and proof requests select among at most this many batches, which bounds the use of their lock.
+const MAX_READ_TARGETS: usize = 1 << 16;
 
-struct SubmissionState {
-    session: Arc<Session>,
-    attempt_count: Cell<u32>,
-    /// The sender and body of each successful response, in order of arrival.
-    responses: RefCell<Vec<(usize, Bytes)>>,
-}
-
-/// Returns the first validator among `responses` that stated the `execution` which the SDK returned.
-/// While the SDK verifies that statement, a lagging validator can still answer `pending`.
-fn find_acknowledging_validator(
-    responses: &[(usize, Bytes)],
-    execution: &saltmarsh_api::Execution,
-) -> Option<usize> {
-    let states_execution = |body: &[u8]| {
-        serde_json::from_slice::<BatchResponse>(body).is_ok_and(|response| {
-            matches!(response.status, BatchStatus::Final(stated) | BatchStatus::Conflict(stated) if stated == *execution)
-        })
-    };
-    // One response states it, so the usual single one needs no parsing.
-    let (last, earlier) = responses.split_last()?;
-    let response = earlier.iter().find(|(_, body)| states_execution(body));
-    Some(response.unwrap_or(last).0)
-}
-
-/// Records the attempts of the current task's submission, and ignores all other requests.
-pub struct AttemptObserver;
-
-impl Observer for AttemptObserver {
-    fn observe_request(&self, exchange: &Exchange<'_>) {
-        if exchange.request.batch_key.is_some() {
-            // A request outside a submission is not an attempt.
-            let _ = SUBMISSION.try_with(|state| state.attempt_count.update(|count| count + 1));
-        }
-    }
-
-    fn observe_response(
-        &self,
-        exchange: &Exchange<'_>,
-        result: Result<&Response, &TransportError>,
-    ) {
-        let session = SUBMISSION.try_with(|state| state.session.clone());
-        let (Some(key), Ok(session)) = (exchange.request.batch_key, session) else {
-            return;
-        };
-        let validator = exchange.validator.0 as usize;
-        let (is_refusal, error) = match result {
-            Ok(response) if response.status < 300 => {
-                let entry = (validator, response.body.clone());
-                return SUBMISSION.with(|state| state.responses.borrow_mut().push(entry));
-            }
-            Ok(response) => {
-                let body = serde_json::from_slice::<ErrorResponse>(&response.body);
-                let code = body.map_or(ErrorCode::Unrecognized, |body| body.code);
-                (code.is_retryable(), code.to_string())
-            }
-            Err(error) => (false, classify_transport_error(error).into()),
-        };
-        session
-            .recorder
-            .append_record(Record::FailedAttempt(FailedAttempt {
-                sequence: get_sequence(&key.id),
-                validator,
-                time_us: session.clock.get_time_us(),
-                is_refusal,
-                error,
-            }));
-    }
-}
+type Chunk = Vec<(BatchPlan, Batch)>;
 
 impl From<saltmarsh_api::Execution> for BatchResult {
     fn from(execution: saltmarsh_api::Execution) -> Self {
@@ -98,15 +35,80 @@ impl From<saltmarsh_api::Execution> for BatchResult {
 }
 
 impl Session {
-    pub(super) async fn submit_batch(
-        self: Arc<Self>,
+    /// Passes `batches`, which are in order of time, to the shards of their participants.
+    pub(super) fn distribute_batches(
+        self: &Arc<Self>,
+        batches: impl Iterator<Item = (BatchPlan, Batch)>,
+    ) -> Result<()> {
+        let start_shard = |runtime| {
+            let (sender, receiver) = unbounded_channel();
+            self.tasks
+                .spawn_on(self.clone().run_shard(receiver), runtime);
+            (sender, Chunk::new())
+        };
+        let mut shards = Vec::from_iter(self.clients.shards.iter().map(start_shard));
+        let mut end_us = 0;
+        for (plan, batch) in batches {
+            if plan.scheduled_us >= end_us {
+                for (sender, chunk) in shards.iter_mut().filter(|(_, chunk)| !chunk.is_empty()) {
+                    sender.send(std::mem::take(chunk))?;
+                }
+                end_us = plan.scheduled_us + CHUNK_DURATION;
+                loop {
+                    check_interrupt()?;
+                    match self.clock.get_duration_until(end_us - CHUNK_LEAD_TIME) {
+                        Duration::ZERO => break,
+                        delay => std::thread::sleep(delay.min(INTERRUPT_POLL_INTERVAL)),
+                    }
+                }
+            }
+            let shard = self.clients.get_submitter(batch.key().participant).shard;
+            shards[shard].1.push((plan, batch));
+        }
+        shards
+            .into_iter()
+            .try_for_each(|(sender, chunk)| Ok(sender.send(chunk)?))
+    }
+
+    async fn run_shard(self: Arc<Self>, mut chunks: UnboundedReceiver<Chunk>) {
+        // Its tasks share no reference count with those of other shards.
+        let (session, tasks) = (Arc::new(self), TaskTracker::new());
+        while let Some(chunk) = chunks.recv().await {
+            for (plan, batch) in chunk {
+                let delay = session.clock.get_duration_until(plan.scheduled_us);
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                let destinations = [Some(plan.ingress), plan.duplicate_ingress];
+                for (validator, is_duplicate) in
+                    destinations.into_iter().flatten().zip([false, true])
+                {
+                    let (session, batch) = (session.clone(), batch.clone());
+                    tasks.spawn(async move {
+                        session
+                            .submit_batch(plan, batch, validator, is_duplicate)
+                            .await;
+                    });
+                }
+            }
+        }
+        tasks.close();
+        tasks.wait().await;
+    }
+
+    async fn submit_batch(
+        &self,
         plan: BatchPlan,
         batch: Batch,
         first_validator: usize,
         is_duplicate: bool,
     ) {
         let delay_us = self.clock.get_time_us() - plan.scheduled_us;
-        self.read_targets.lock().add_submitted_batch(batch.key());
+        let target_interval = self.signer.plans.len().div_ceil(MAX_READ_TARGETS);
+        let is_read_target = plan.sequence.is_multiple_of(target_interval as u64);
+        if is_read_target {
+            self.read_targets.lock().add_submitted_batch(batch.key());
+        }
         let remaining_time = self
             .clock
             .get_duration_until(self.workload.get_drain_deadline_us());
@@ -115,29 +117,22 @@ impl Session {
                 .then_some(ValidatorId(first_validator as u32)),
             timeout: Some(remaining_time.min(ClientOptions::default().submit_timeout)),
         };
-        let client = self.clients.get_submitter(batch.key().participant);
-        let submission = async {
-            (
-                client.submit_batch_with(&batch, options).await,
-                SUBMISSION.with(|state| (state.attempt_count.get(), state.responses.take())),
-            )
-        };
-        let state = SubmissionState {
-            session: self.clone(),
-            attempt_count: Cell::default(),
-            responses: RefCell::default(),
-        };
-        let (result, (attempt_count, responses)) = SUBMISSION.scope(state, submission).await;
+        let client = &self.clients.get_submitter(batch.key().participant).client;
+        let result = client.submit_batch_with(&batch, options).await;
         let latency_us = self.clock.get_time_us() - plan.scheduled_us;
-        let validator = result
-            .as_ref()
-            .ok()
-            .and_then(|execution| find_acknowledging_validator(&responses, execution));
+        let attempts = &self.clients.attempts;
+        let attempt_count = attempts.take_attempt_count(plan.sequence);
+        let mut validator = None;
         let result = match result {
             Ok(execution) => {
-                self.max_height
-                    .fetch_max(execution.height.0, Ordering::Relaxed);
-                self.read_targets.lock().add_final_batch(&batch);
+                validator = attempts.find_acknowledging_validator(plan.sequence, execution.height);
+                if self.max_height.load(Ordering::Relaxed) < execution.height.0 {
+                    self.max_height
+                        .fetch_max(execution.height.0, Ordering::Relaxed);
+                }
+                if is_read_target {
+                    self.read_targets.lock().add_final_batch(&batch);
+                }
                 execution.into()
             }
             Err(SubmitError::Expired(_)) => BatchResult::Expired,
@@ -156,46 +151,5 @@ impl Session {
             validator,
             result,
         }));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use saltmarsh_types::{Digest, Height, Outcome};
-
-    use super::*;
-
-    #[test]
-    fn pending_response_is_not_an_acknowledgement() {
-        let execution = saltmarsh_api::Execution {
-            digest: Digest::ZERO,
-            height: Height(125),
-            timestamp_ms: 0,
-            first_index: 0,
-            outcomes: vec![Outcome::Settled],
-        };
-        let build_body = |status, finalized_height| {
-            let response = BatchResponse {
-                status,
-                claims: Bytes::new(),
-                finalized_height,
-            };
-            Bytes::from(serde_json::to_vec(&response).unwrap())
-        };
-        let mut responses = [
-            (
-                7,
-                build_body(BatchStatus::Final(execution.clone()), Height(125)),
-            ),
-            (3, build_body(BatchStatus::Pending, Height(123))),
-            (4, build_body(BatchStatus::Unknown, Height(124))),
-        ];
-        for _ in 0..responses.len() {
-            assert_eq!(
-                find_acknowledging_validator(&responses, &execution),
-                Some(7)
-            );
-            responses.rotate_left(1);
-        }
     }
 }
