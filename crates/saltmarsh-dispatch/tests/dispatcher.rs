@@ -23,6 +23,8 @@ enum Fault {
     Drop,
     Withhold,
     Decline,
+    /// Executes its batches in order, one per this many milliseconds.
+    Queue(u64),
 }
 
 struct Fixture {
@@ -45,6 +47,8 @@ struct Fixture {
     start_times_ms: BTreeMap<SubmissionId, u64>,
     latencies_ms: Vec<u64>,
     batch_request_count: usize,
+    send_times_ms: BTreeMap<SubmissionId, Vec<u64>>,
+    queue_ends_ms: BTreeMap<ValidatorId, u64>,
     checked_validators: Vec<ValidatorId>,
 }
 
@@ -93,6 +97,8 @@ impl Fixture {
             start_times_ms: BTreeMap::new(),
             latencies_ms: Vec::new(),
             batch_request_count: 0,
+            send_times_ms: BTreeMap::new(),
+            queue_ends_ms: BTreeMap::new(),
             checked_validators: Vec::new(),
         }
     }
@@ -130,7 +136,15 @@ impl Fixture {
             while let Some(action) = self.dispatcher.poll_action() {
                 match action {
                     Action::CheckHealth(validator) => self.checked_validators.push(validator),
-                    Action::Submit(_) | Action::Copy(_) => self.batch_request_count += 1,
+                    Action::Submit(id) | Action::Copy(id) => {
+                        self.batch_request_count += 1;
+                        let times_ms = self.send_times_ms.entry(id.submission).or_default();
+                        times_ms.push(self.time_ms);
+                        // C2, in every test. An action is polled up to 1 ms after its decision.
+                        if let [.., first_ms, _, last_ms] = times_ms[..] {
+                            assert!(last_ms - first_ms >= 999, "{times_ms:?}");
+                        }
+                    }
                     Action::Cancel(_) => {}
                 }
                 self.requests.push((
@@ -191,10 +205,18 @@ impl Fixture {
                 dispatcher.handle_answer(now, id, Answer::Declined { retry_delay });
             }
             (Action::Submit(id) | Action::Copy(id), fault) => {
+                let mut forwarded_ms = self.time_ms;
+                if let Some(Fault::Queue(interval_ms)) = fault {
+                    let end_ms = self.queue_ends_ms.entry(validator).or_default();
+                    *end_ms = forwarded_ms.max(*end_ms + interval_ms);
+                    forwarded_ms = *end_ms;
+                }
                 if fault != Some(Fault::Drop) {
-                    self.finality_times_ms
+                    let final_ms = self
+                        .finality_times_ms
                         .entry(id.submission)
-                        .or_insert(self.time_ms + FINALITY_DELAY_MS);
+                        .or_insert(u64::MAX);
+                    *final_ms = (forwarded_ms + FINALITY_DELAY_MS).min(*final_ms);
                 }
                 let finalized_height = Height(if self.is_stalled || self.is_height_frozen {
                     0
@@ -431,4 +453,34 @@ fn backlog_is_paced_behind_new_batches_but_not_beyond_half_of_the_ttl() {
         fixture.advance_time(BATCH_TTL_MS / 2);
         assert!(fixture.drain_batches() <= outage_ms as u64 + 1000);
     }
+}
+
+#[test]
+fn retries_do_not_grow_with_the_backlog_and_drain_it_when_validators_accept_again() {
+    let mut fixture = Fixture::start(0);
+    fixture.faults = (0..VALIDATOR_COUNT)
+        .map(|id| (ValidatorId(id), Fault::Decline))
+        .collect();
+    fixture.submit_batches(2000, 5);
+    // A burst of eight retries, two per second, and the copies.
+    assert!(
+        fixture.batch_request_count <= 2000 + 8 + 2 * 10 + 13,
+        "{}",
+        fixture.batch_request_count
+    );
+    fixture.faults.clear();
+    fixture.advance_time(3000);
+    assert_eq!(fixture.latencies_ms.len(), 2000);
+}
+
+#[test]
+fn batches_in_the_moving_queue_of_a_validator_are_not_sent_again() {
+    let mut fixture = Fixture::start(0);
+    fixture.faults = (0..VALIDATOR_COUNT)
+        .map(|id| (ValidatorId(id), Fault::Queue(20)))
+        .collect();
+    fixture.submit_batches(200, 10);
+    assert!(fixture.drain_batches() > 1000);
+    // Only the copies of C1.
+    assert_eq!(fixture.batch_request_count, 200 + 5);
 }

@@ -168,7 +168,7 @@ async fn health_checks_without_a_token_continue_across_closed_connections() {
 #[ignore = "needs nginx on PATH; .ci/run installs it and runs this test"]
 async fn event_stream_passes_nginx_with_its_default_settings() {
     let cluster = TestCluster::start(1, |_| {}).await;
-    let nginx = Proxy::start_nginx(&cluster).await;
+    let nginx = Proxy::start_nginx(&cluster, "").await;
     let proxy = &nginx.endpoint;
     let anonymous = configure_client().build().unwrap();
     let request = anonymous.get(format!("{}/v1/accounts/0", proxy.url));

@@ -17,7 +17,7 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub async fn start_nginx(cluster: &TestCluster) -> Self {
+    pub async fn start_nginx(cluster: &TestCluster, listen_options: &str) -> Self {
         let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|name| format!("{name}_temp_path {name};"))
             .concat();
@@ -25,7 +25,7 @@ impl Proxy {
         Self::start(cluster, &command, |address, upstream| {
             format!(
                 "daemon off; master_process off; pid nginx.pid; events {{}}
-                http {{ access_log off; {temporary_paths} server {{ listen {address}; location / {{ proxy_pass http://{upstream}; }} }} }}"
+                http {{ access_log off; {temporary_paths} server {{ listen {address} {listen_options}; location / {{ proxy_pass http://{upstream}; }} }} }}"
             )
         })
         .await

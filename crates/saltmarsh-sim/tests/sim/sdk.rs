@@ -45,9 +45,7 @@ fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_fault
     }
 }
 
-/// Expected failure: the number of requests depends on the order of the leaders.
 #[test]
-#[should_panic(expected = "requests per batch exceed the limit")]
 fn dropped_requests_cause_fewer_than_two_requests_per_batch_with_another_genesis() {
     let (report, sdk) =
         run_scenario("none --duration-s 120 --ingress-fault drop --idle-participants 30");

@@ -62,6 +62,12 @@ impl Proxy {
         let url = start_proxy(move |request| {
             let (state, url) = context.clone();
             async move {
+                // As with release 0.4.0, each batch then has its own request.
+                if request.uri().path() == saltmarsh_api::paths::BATCH_STREAM {
+                    return Ok(hyper::Response::builder()
+                        .status(404)
+                        .body(Full::default())?);
+                }
                 if request.uri().path() != "/v1/batches" {
                     let first_height = state.lock().first_height;
                     return match first_height {
