@@ -250,9 +250,11 @@ async fn does_not_repeat_a_payment_that_is_pruned_before_its_acknowledgement_arr
     let proxy_url = start_proxy(move |request| {
         let ((has_started, has_ended), validator_url) = (outage.clone(), validator_url.clone());
         async move {
+            let is_stream = request.uri().path() == saltmarsh_api::paths::BATCH_STREAM;
             let response = forward_request(validator_url, request, false).await?;
             let body = response.body().clone().collect().await?.to_bytes();
-            let is_acknowledgement = String::from_utf8_lossy(&body).contains("settled");
+            let is_acknowledgement =
+                is_stream || String::from_utf8_lossy(&body).contains("settled");
             has_started.fetch_or(is_acknowledgement, Ordering::SeqCst);
             anyhow::ensure!(
                 !has_started.load(Ordering::SeqCst) || has_ended.load(Ordering::SeqCst)
