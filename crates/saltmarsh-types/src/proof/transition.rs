@@ -11,6 +11,11 @@ use crate::{
 /// Largest number of transitions in a chain file.
 pub const MAX_TRANSITIONS: usize = 1 << 20;
 
+// The byte that precedes the protocol of a transition, in a file of version 2.
+const VERSION_1_PROTOCOL_KIND: u8 = 0;
+const PROTOCOL_KIND: u8 = 1;
+const BLOCK_LIMIT_PROTOCOL_KIND: u8 = 2;
+
 define_format_version! {
     ChainFileVersion("transition chain version") {
         /// Every transition leads to protocol version 1.
@@ -228,10 +233,16 @@ fn write_set_delta(
     next: &ValidatorSet,
 ) {
     if version == ChainFileVersion::V2 {
-        let protocol = Some(next.fields().protocol);
-        protocol
-            .filter(|_| next.protocol_version() != ProtocolVersion::V1)
-            .encode(output);
+        let protocol = &next.fields().protocol;
+        if protocol.version == ProtocolVersion::V1 {
+            output.push(VERSION_1_PROTOCOL_KIND);
+        } else {
+            output.push(match protocol.parameters.has_block_limit() {
+                false => PROTOCOL_KIND,
+                true => BLOCK_LIMIT_PROTOCOL_KIND,
+            });
+            protocol.encode(output);
+        }
     }
     next.scheme().encode(output);
     next.fields().membership_revision.encode(output);
@@ -253,13 +264,18 @@ fn read_set_delta(
     version: ChainFileVersion,
     previous: &ValidatorSet,
 ) -> Result<ValidatorSet, DecodeError> {
+    let protocol_kind = match version {
+        ChainFileVersion::V1 => VERSION_1_PROTOCOL_KIND,
+        ChainFileVersion::V2 => reader.read()?,
+    };
     ValidatorSet::new(ValidatorSetFields {
         network_id: *previous.network_id(),
         epoch: previous.epoch().next(),
-        protocol: if version == ChainFileVersion::V2 && reader.read()? {
-            Protocol::decode_after_version_1(reader)?
-        } else {
-            Protocol::build_default_version_1()
+        protocol: match protocol_kind {
+            VERSION_1_PROTOCOL_KIND => Protocol::build_default_version_1(),
+            PROTOCOL_KIND => Protocol::decode_after_version_1(reader)?,
+            BLOCK_LIMIT_PROTOCOL_KIND => Protocol::decode_with_block_limit(reader)?,
+            kind => return Err(DecodeError::unsupported("protocol kind", kind)),
         },
         scheme: reader.read()?,
         membership_revision: reader.read()?,

@@ -87,3 +87,37 @@ fn profile_raises_the_block_limit_only_if_the_version_permits_it() {
         build_genesis(version.0, parameters.max_block_transfers).unwrap();
     }
 }
+
+#[test]
+fn transition_chain_contains_a_raised_block_limit() {
+    let mut chain = SAMPLE.chain.fork_at(2);
+    for limit in [4000, 32_000, 4000] {
+        let change =
+            testing::build_protocol_change(chain.validators(), ProtocolVersion::V5, |parameters| {
+                parameters.max_block_transfers = limit;
+            });
+        chain.append_validator_change(&change);
+    }
+    let transitions = &chain.transitions;
+    assert_eq!(
+        &TransitionChain::from_bytes(transitions.to_bytes()).unwrap(),
+        transitions
+    );
+}
+
+#[test]
+fn default_block_limit_is_listed_but_not_encoded() {
+    let parameters = Parameters::default();
+    assert_eq!(
+        parameters.list_values().last(),
+        Some(("max_block_transfers", 4000))
+    );
+    assert_eq!(parameters.to_bytes().len(), 10 * size_of::<u64>());
+}
+
+#[test]
+fn proof_bound_of_version_5_covers_options_and_large_blocks() {
+    let [old, new] = [ProtocolVersion::V4, ProtocolVersion::V5]
+        .map(|version| get_max_proof_bytes(151, saltmarsh_crypto::Scheme::falcon512(), version));
+    assert_eq!(new - old, MAX_TRANSFER_OPTIONS_BYTES + 3 * 32);
+}

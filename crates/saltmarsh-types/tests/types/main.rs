@@ -12,6 +12,7 @@ mod manifest;
 mod proofs;
 mod restart;
 mod salts;
+mod transfer_options;
 mod trust;
 mod vectors;
 
