@@ -463,6 +463,7 @@ fn reports_a_proposed_transfer_that_settles_twice_since_version_4() {
                         payee: 0,
                         amount: 0,
                         reference: Some([7; 16]),
+                        options: Default::default(),
                     }],
                     operation: None,
                     guard: None,

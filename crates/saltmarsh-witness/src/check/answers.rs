@@ -11,7 +11,7 @@ use crate::event::{
 };
 use crate::format::Digest;
 use crate::format::batch::BatchKey;
-use crate::format::proof::{AccountState, compute_max_proof_bytes};
+use crate::format::proof::{AccountState, VERSION_5_PROOF_BYTES, compute_max_proof_bytes};
 
 /// What a balance under an ancestor's header may add to the size bound.
 const ANCESTOR_BALANCE_BYTES: usize = 766;
@@ -399,6 +399,8 @@ impl AnswerChecker<'_> {
             Request::Proof(ProofTarget::Balance(_)) if has_ancestor => ANCESTOR_BALANCE_BYTES,
             _ => 0,
         };
+        let extra_bytes =
+            extra_bytes + usize::from(self.ledger.has_version_5()) * VERSION_5_PROOF_BYTES;
         let max_bytes = compute_max_proof_bytes(proof.validator_count as usize) + extra_bytes;
         self.check_condition(
             Promise::Proofs,

@@ -15,14 +15,21 @@ pub struct AuthorityRecord {
     transfers: HashMap<Transfer, u64>,
 }
 
+fn remove_options(transfer: Transfer) -> Transfer {
+    Transfer {
+        options: Default::default(),
+        ..transfer
+    }
+}
+
 impl AuthorityRecord {
     pub fn has_transfer(&self, transfer: &Transfer) -> bool {
-        self.transfers.contains_key(transfer)
+        self.transfers.contains_key(&remove_options(*transfer))
     }
 
     pub fn add_transfer(&mut self, transfer: Transfer, parent_timestamp_ms: u64) {
         let expiry_ms = parent_timestamp_ms.saturating_add(MIN_TRANSFER_RETENTION_MS);
-        self.transfers.insert(transfer, expiry_ms);
+        self.transfers.insert(remove_options(transfer), expiry_ms);
     }
 
     fn exceeds_limit(&self) -> bool {

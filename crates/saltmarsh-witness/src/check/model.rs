@@ -1,16 +1,44 @@
 //! The sequential ledger model of `docs/ledger.md`, for transfers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use crate::event::{FeedEntry, FeedFilter};
 use crate::format::batch::{
-    AUTHORITY_PARTICIPANT, Batch, DUPLICATE_REFERENCE, GUARD_MISMATCH, GUARD_REQUIRED, Guard,
-    INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, NOT_AUTHORIZED, OVERFLOW, Outcome, PAYER_NOT_OWNED,
+    ACCEPTANCE_REQUIRED, AUTHORITY_PARTICIPANT, Batch, DEADLINE_PASSED, DUPLICATE_REFERENCE,
+    GUARD_MISMATCH, GUARD_REQUIRED, Guard, INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, LINKED_FAILED,
+    NOT_AUTHORIZED, OVERFLOW, Outcome, PAYEE_BLOCKED, PAYEE_CLOSED, PAYER_BLOCKED, PAYER_NOT_OWNED,
     SETTLED, STALE_GUARD, Transfer, UNKNOWN_ACCOUNT,
 };
+use crate::format::operation::AccountStatus;
 use crate::format::validators::Genesis;
 
 const GUARD_WINDOW_BLOCKS: u64 = 64;
+const GUARD_WINDOW_REFERENCES: usize = 1 << 20;
+
+/// The blocks whose log entries the ledger can check.
+#[derive(Default)]
+pub struct GuardWindow {
+    /// The height and the entry count of each block that has entries.
+    blocks: VecDeque<(u64, usize)>,
+    entry_count: usize,
+    /// The height of the latest block that has left the window.
+    pub evicted_height: u64,
+}
+
+impl GuardWindow {
+    pub fn append_block(&mut self, height: u64, entry_count: usize, is_version_5: bool) {
+        self.blocks
+            .extend((entry_count > 0).then_some((height, entry_count)));
+        self.entry_count += entry_count;
+        while let Some(oldest) = self.blocks.pop_front_if(|oldest| match is_version_5 {
+            true => self.entry_count > GUARD_WINDOW_REFERENCES,
+            false => oldest.0 + GUARD_WINDOW_BLOCKS <= height,
+        }) {
+            self.evicted_height = oldest.0;
+            self.entry_count -= oldest.1;
+        }
+    }
+}
 
 /// One signer's whole reference log.
 #[derive(Default)]
@@ -32,6 +60,7 @@ impl ReferenceLog {
     pub fn append_reference(
         &mut self,
         height: u64,
+        window: &GuardWindow,
         guard: Option<Guard>,
         reference: Option<[u8; 16]>,
     ) -> Result<(), Outcome> {
@@ -44,7 +73,7 @@ impl ReferenceLog {
                 .entry_heights
                 .partition_point(|&entry| entry <= guard.height);
             let first_unchecked = self.entry_heights.get(checked_count);
-            if first_unchecked.is_some_and(|entry| entry + GUARD_WINDOW_BLOCKS < height) {
+            if first_unchecked.is_some_and(|&entry| entry <= window.evicted_height) {
                 return Err(STALE_GUARD);
             } else if checked_count as u64 != guard.reference_count {
                 return Err(GUARD_MISMATCH);
@@ -61,6 +90,16 @@ impl ReferenceLog {
 pub struct Accounts {
     owners: Vec<u32>,
     balances: Vec<u64>,
+    statuses: HashMap<u32, AccountStatus>,
+    frozen_accounts: HashSet<u32>,
+}
+
+/// What the outcome of a transfer depends on, apart from the accounts.
+pub struct TransferContext<'a> {
+    pub signer: u32,
+    pub timestamp_ms: u64,
+    /// Whether a participant's suspension blocks its accounts.
+    pub is_owner_blocked: &'a dyn Fn(u32) -> bool,
 }
 
 impl Accounts {
@@ -69,7 +108,12 @@ impl Accounts {
             .list_accounts()
             .map(|range| (range.owner, range.initial_balance))
             .unzip();
-        Self { owners, balances }
+        Self {
+            owners,
+            balances,
+            statuses: HashMap::new(),
+            frozen_accounts: HashSet::new(),
+        }
     }
 
     pub fn get_owner(&self, account: u32) -> Option<u32> {
@@ -84,7 +128,87 @@ impl Accounts {
         self.balances.iter().copied().map(u128::from).sum()
     }
 
-    pub fn execute_transfer(&mut self, signer: u32, transfer: &Transfer) -> Outcome {
+    pub fn set_status(&mut self, signer: u32, account: u32, status: AccountStatus) -> Outcome {
+        match self.get_owner(account) {
+            None => UNKNOWN_ACCOUNT,
+            Some(owner) if owner != signer => NOT_AUTHORIZED,
+            Some(_) => {
+                self.statuses.insert(account, status);
+                SETTLED
+            }
+        }
+    }
+
+    pub fn set_frozen(&mut self, signer: u32, account: u32, is_frozen: bool) -> Outcome {
+        match (self.get_owner(account), is_frozen) {
+            _ if signer != AUTHORITY_PARTICIPANT => return NOT_AUTHORIZED,
+            (None, _) => return UNKNOWN_ACCOUNT,
+            (_, true) => self.frozen_accounts.insert(account),
+            (_, false) => self.frozen_accounts.remove(&account),
+        };
+        SETTLED
+    }
+
+    /// Executes a linked group, or a single transfer. Each of `outcomes` is an earlier rejection, or
+    /// `SETTLED`.
+    pub fn execute_group(
+        &mut self,
+        context: &TransferContext,
+        group: &[Transfer],
+        outcomes: &mut [Outcome],
+    ) {
+        let accounts = group
+            .iter()
+            .flat_map(|transfer| [transfer.payer, transfer.payee]);
+        let saved_balances = Vec::from_iter(
+            accounts.filter_map(|account| Some((account, self.get_balance(account)?))),
+        );
+        let has_settled = outcomes.iter().all(|&outcome| outcome == SETTLED)
+            && group
+                .iter()
+                .zip(outcomes.iter_mut())
+                .all(|(transfer, outcome)| {
+                    *outcome = self.execute_transfer(context, transfer);
+                    *outcome == SETTLED
+                });
+        if !has_settled {
+            for (account, balance) in saved_balances {
+                self.balances[account as usize] = balance;
+            }
+            for outcome in outcomes.iter_mut().filter(|outcome| **outcome == SETTLED) {
+                *outcome = LINKED_FAILED;
+            }
+        }
+    }
+
+    fn find_restriction(
+        &self,
+        context: &TransferContext,
+        payer: u32,
+        payee: u32,
+    ) -> Option<Outcome> {
+        let owner = self.get_owner(payee)?;
+        let status = self.statuses.get(&payee).copied().unwrap_or_default();
+        match status {
+            _ if payer == payee => None,
+            _ if self.frozen_accounts.contains(&payer) => Some(PAYER_BLOCKED),
+            _ if self.frozen_accounts.contains(&payee) || (context.is_owner_blocked)(owner) => {
+                Some(PAYEE_BLOCKED)
+            }
+            AccountStatus::Closed => Some(PAYEE_CLOSED),
+            AccountStatus::AcceptanceRequired if owner != context.signer => {
+                Some(ACCEPTANCE_REQUIRED)
+            }
+            _ => None,
+        }
+    }
+
+    fn execute_transfer(&mut self, context: &TransferContext, transfer: &Transfer) -> Outcome {
+        let signer = context.signer;
+        let is_late = transfer
+            .options
+            .deadline_ms
+            .is_some_and(|deadline_ms| deadline_ms < context.timestamp_ms);
         let Transfer {
             payer,
             payee,
@@ -94,6 +218,12 @@ impl Accounts {
         let is_authority = signer == AUTHORITY_PARTICIPANT;
         match (self.get_balance(payer), self.get_balance(payee)) {
             (_, None) if is_authority && payer == ISSUANCE_ACCOUNT => UNKNOWN_ACCOUNT,
+            (None, Some(_)) if is_late && is_authority && payer == ISSUANCE_ACCOUNT => {
+                DEADLINE_PASSED
+            }
+            (Some(_), None) if is_late && is_authority && payee == ISSUANCE_ACCOUNT => {
+                DEADLINE_PASSED
+            }
             (_, Some(balance)) if is_authority && payer == ISSUANCE_ACCOUNT => {
                 self.set_balance(payee, balance.checked_add(amount), OVERFLOW)
             }
@@ -105,6 +235,8 @@ impl Accounts {
             _ if self.get_owner(payer) != Some(signer) => PAYER_NOT_OWNED,
             _ if payee == ISSUANCE_ACCOUNT => NOT_AUTHORIZED,
             (_, None) => UNKNOWN_ACCOUNT,
+            _ if is_late => DEADLINE_PASSED,
+            _ if let Some(rejection) = self.find_restriction(context, payer, payee) => rejection,
             (Some(payer_balance), _) if amount > payer_balance => INSUFFICIENT_FUNDS,
             (_, Some(payee_balance))
                 if payer != payee && payee_balance.checked_add(amount).is_none() =>
@@ -148,6 +280,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn window_of_version_5_counts_references() {
+        let mut window = GuardWindow::default();
+        window.append_block(1, 1, true);
+        window.append_block(1000, GUARD_WINDOW_REFERENCES - 1, true);
+        assert_eq!(window.evicted_height, 0);
+        window.append_block(1001, 1, true);
+        assert_eq!(window.evicted_height, 1);
+    }
+
+    #[test]
     fn applies_the_guard_rules_in_order() {
         let mut log = ReferenceLog::default();
         for (height, guard, reference, expected) in [
@@ -159,12 +301,16 @@ mod tests {
             (66, Some((0, 1)), 2, Err(STALE_GUARD)),
             (66, Some((1, 1)), 1, Ok(())),
         ] {
+            let mut window = GuardWindow::default();
+            for earlier_height in 1..height {
+                window.append_block(earlier_height, usize::from(earlier_height == 1), false);
+            }
             let guard = guard.map(|(height, reference_count)| Guard {
                 height,
                 reference_count,
             });
             assert_eq!(
-                log.append_reference(height, guard, Some([reference; 16])),
+                log.append_reference(height, &window, guard, Some([reference; 16])),
                 expected
             );
         }

@@ -8,14 +8,14 @@ use borsh::BorshDeserialize;
 use rayon::prelude::*;
 
 use super::authority_record::AuthorityRecord;
-use super::model::{Accounts, ReferenceLog};
+use super::model::{Accounts, GuardWindow, ReferenceLog, TransferContext};
 use super::queries::Queries;
 use super::registry::Registry;
 use super::report::{Promise, Report};
 use crate::event::{Execution, FeedEntry};
 use crate::format::batch::{
-    AUTHORITY_PARTICIPANT, Batch, BatchKey, DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT, OUTCOME_NAMES,
-    Outcome, PARTICIPANT_SUSPENDED, SETTLED, Transfer,
+    AUTHORITY_PARTICIPANT, Batch, BatchKey, DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT,
+    MAX_TRANSFER_COUNT, OUTCOME_NAMES, Outcome, PARTICIPANT_SUSPENDED, SETTLED,
 };
 use crate::format::block::{Block, Header};
 use crate::format::codec::Reader;
@@ -27,9 +27,22 @@ use crate::format::{Digest, hash_parts};
 /// Blocks that are decoded in parallel.
 const CHUNK_BLOCK_COUNT: u64 = 64;
 
-/// Returns the epoch of `set`, if it has protocol version 4 or a later one.
-fn find_version_4_epoch(set: &ValidatorSet) -> Option<u64> {
-    (set.protocol.as_ref()?.version >= 4).then_some(set.epoch)
+/// The protocol version and the block limit of an epoch.
+#[derive(Clone, Copy)]
+struct EpochRules {
+    version: u16,
+    max_receipt_count: u64,
+}
+
+impl EpochRules {
+    fn new(set: &ValidatorSet) -> Self {
+        let protocol = set.protocol.as_ref();
+        let block_limit = protocol.and_then(|protocol| protocol.parameters.max_block_transfers);
+        Self {
+            version: protocol.map_or(1, |protocol| protocol.version),
+            max_receipt_count: block_limit.unwrap_or(MAX_TRANSFER_COUNT),
+        }
+    }
 }
 
 /// The replayed chain, without its transfers.
@@ -47,11 +60,13 @@ pub struct Ledger<'a> {
     accounts: Accounts,
     executed_proposals: HashSet<Digest>,
     authority_record: AuthorityRecord,
-    first_version_4_epoch: Option<u64>,
+    /// Indexed by epoch.
+    epoch_rules: Vec<EpochRules>,
     /// By signer.
     reference_logs: HashMap<u32, ReferenceLog>,
-    /// The first epoch with protocol version 3, in which the logs start.
-    first_logged_epoch: u64,
+    guard_window: GuardWindow,
+    /// The log entries of the current block.
+    new_entry_count: usize,
     history: Accumulator,
     outcome_counts: [u64; OUTCOME_NAMES.len()],
 }
@@ -69,9 +84,10 @@ impl<'a> Ledger<'a> {
             accounts: Accounts::new(genesis),
             executed_proposals: HashSet::new(),
             authority_record: AuthorityRecord::default(),
-            first_version_4_epoch: find_version_4_epoch(&genesis.build_validator_set()),
+            epoch_rules: vec![EpochRules::new(&genesis.build_validator_set())],
             reference_logs: HashMap::new(),
-            first_logged_epoch: 0,
+            guard_window: GuardWindow::default(),
+            new_entry_count: 0,
             history: Accumulator::default(),
             outcome_counts: Default::default(),
         }
@@ -82,15 +98,8 @@ impl<'a> Ledger<'a> {
         let (transitions, finalization) = <(Vec<Vec<u8>>, Vec<u8>)>::deserialize_reader(&mut file)?;
         let mut set = self.genesis.build_validator_set();
         for transition in &transitions {
-            if set
-                .protocol
-                .as_ref()
-                .is_none_or(|protocol| protocol.version < 3)
-            {
-                self.first_logged_epoch = set.epoch + 1;
-            }
             set = Reader::decode_all(transition, |reader| set.verify_transition(reader))?;
-            self.first_version_4_epoch = self.first_version_4_epoch.or(find_version_4_epoch(&set));
+            self.epoch_rules.push(EpochRules::new(&set));
         }
         let tip = Reader::decode_all(&finalization, |reader| set.verify_finalization(reader))?;
         for first_height in (0..=tip.height).step_by(CHUNK_BLOCK_COUNT as usize) {
@@ -136,7 +145,7 @@ impl<'a> Ledger<'a> {
     pub fn append_block(&mut self, block: Block, report: &mut Report) -> Result<()> {
         let height = self.headers.len() as u64;
         let timestamp_ms = block.header.timestamp_ms;
-        let parameters = &self.genesis.parameters;
+        let (parameters, rules) = (&self.genesis.parameters, self.get_rules(&block.header));
         let signature_results: Vec<_> = block
             .batches
             .par_iter()
@@ -156,6 +165,14 @@ impl<'a> Ledger<'a> {
                 })
             };
             check_batch(is_signed, "has an invalid signature or authorization");
+            check_batch(
+                rules.version >= 5 || !batch.needs_version_5(),
+                "needs protocol version 5",
+            );
+            check_batch(
+                u64::from(first_index) + outcomes.len() as u64 <= rules.max_receipt_count,
+                "exceeds max_block_transfers",
+            );
             if let Some((proposal_digest, _)) = batch.proposal {
                 check_batch(
                     self.executed_proposals.insert(proposal_digest),
@@ -187,10 +204,11 @@ impl<'a> Ledger<'a> {
                 }
                 None => true,
             };
+            let expected_outcomes = self.execute_transfers(&block.header, batch);
             for (transfer_index, (&transfer, &outcome)) in
                 (0..).zip(batch.transfers.iter().zip(outcomes))
             {
-                let expected = self.execute_transfer(&block.header, batch, &transfer);
+                let expected = expected_outcomes[usize::from(transfer_index)];
                 if expected == SETTLED && transfer.payer == ISSUANCE_ACCOUNT {
                     supply += u128::from(transfer.amount);
                 } else if expected == SETTLED && transfer.payee == ISSUANCE_ACCOUNT {
@@ -216,8 +234,11 @@ impl<'a> Ledger<'a> {
         let has_overflowed = self.authority_record.finish_block(
             block.batches.iter().map(|(batch, _)| batch),
             self.get_parent_timestamp_ms(),
-            self.is_version_4(&block.header),
+            rules.version >= 4,
         );
+        let entry_count = std::mem::take(&mut self.new_entry_count);
+        self.guard_window
+            .append_block(height, entry_count, rules.version >= 5);
         self.registry.authority_revision += u64::from(has_overflowed);
         self.check_link(&block.header, entries.len() as u64, report);
         self.queries.observe_block(height, &entries, &self.accounts);
@@ -233,43 +254,69 @@ impl<'a> Ledger<'a> {
         self.headers.last().map_or(0, |parent| parent.timestamp_ms)
     }
 
-    fn is_version_4(&self, header: &Header) -> bool {
-        self.first_version_4_epoch
-            .is_some_and(|epoch| header.epoch >= epoch)
+    /// `check_link` reports a header whose epoch has no transition.
+    fn get_rules(&self, header: &Header) -> EpochRules {
+        self.epoch_rules[(header.epoch as usize).min(self.epoch_rules.len() - 1)]
     }
 
-    fn execute_transfer(&mut self, header: &Header, batch: &Batch, transfer: &Transfer) -> Outcome {
-        let signer = batch.key.participant;
-        if batch.proposal.is_some()
-            && batch.transfers.len() == 1
+    pub fn has_version_5(&self) -> bool {
+        self.epoch_rules.iter().any(|rules| rules.version >= 5)
+    }
+
+    fn execute_transfers(&mut self, header: &Header, batch: &Batch) -> Vec<Outcome> {
+        let (signer, version) = (batch.key.participant, self.get_rules(header).version);
+        if let (Some(_), [transfer]) = (&batch.proposal, batch.transfers.as_slice())
             && self.authority_record.has_transfer(transfer)
         {
-            return DUPLICATE_REFERENCE;
+            return vec![DUPLICATE_REFERENCE];
         }
+        let is_suspended = |participant| {
+            self.registry
+                .is_suspended(participant, header.height.saturating_sub(1))
+        };
         let log = self.reference_logs.entry(signer).or_default();
-        if header.epoch >= self.first_logged_epoch
-            && let Err(rejection) = log
-                .check_policy(batch)
-                .and_then(|()| log.append_reference(header.height, batch.guard, transfer.reference))
-        {
-            return rejection;
+        let mut outcomes = Vec::new();
+        for transfer in &batch.transfers {
+            // The logs start with version 3.
+            let reference = transfer.reference.filter(|_| version >= 3);
+            let result = log.check_policy(batch).and_then(|()| {
+                log.append_reference(header.height, &self.guard_window, batch.guard, reference)
+            });
+            if let Err(rejection) = result {
+                outcomes.push(rejection);
+                continue;
+            }
+            self.new_entry_count += usize::from(reference.is_some());
+            outcomes.push(if is_suspended(signer) {
+                PARTICIPANT_SUSPENDED
+            } else {
+                SETTLED
+            });
         }
-        if self
-            .registry
-            .is_suspended(signer, header.height.saturating_sub(1))
+        let context = TransferContext {
+            signer,
+            timestamp_ms: header.timestamp_ms,
+            is_owner_blocked: &|owner| version >= 5 && is_suspended(owner),
+        };
+        let mut start = 0;
+        for group in batch
+            .transfers
+            .split_inclusive(|transfer| !transfer.options.is_linked)
         {
-            return PARTICIPANT_SUSPENDED;
+            self.accounts
+                .execute_group(&context, group, &mut outcomes[start..][..group.len()]);
+            start += group.len();
         }
-        let outcome = self.accounts.execute_transfer(signer, transfer);
-        if signer == AUTHORITY_PARTICIPANT
-            && outcome == SETTLED
-            && transfer.reference.is_some()
-            && self.is_version_4(header)
-        {
-            self.authority_record
-                .add_transfer(*transfer, self.get_parent_timestamp_ms());
+        if signer == AUTHORITY_PARTICIPANT && version >= 4 {
+            let parent_timestamp_ms = self.get_parent_timestamp_ms();
+            for (transfer, &outcome) in batch.transfers.iter().zip(&outcomes) {
+                if outcome == SETTLED && transfer.reference.is_some() {
+                    self.authority_record
+                        .add_transfer(*transfer, parent_timestamp_ms);
+                }
+            }
         }
-        outcome
+        outcomes
     }
 
     fn execute_operation(
@@ -281,11 +328,20 @@ impl<'a> Ledger<'a> {
         if self.registry.is_suspended(signer, height.saturating_sub(1)) {
             return Ok(PARTICIPANT_SUSPENDED);
         }
-        if let Operation::SetGuardPolicy { is_required } = *operation {
-            self.reference_logs
-                .entry(signer)
-                .or_default()
-                .is_guard_required = is_required;
+        match *operation {
+            Operation::SetGuardPolicy { is_required } => {
+                self.reference_logs
+                    .entry(signer)
+                    .or_default()
+                    .is_guard_required = is_required;
+            }
+            Operation::SetAccountStatus { account, status } => {
+                return Ok(self.accounts.set_status(signer, account, status));
+            }
+            Operation::SetAccountFrozen { account, is_frozen } => {
+                return Ok(self.accounts.set_frozen(signer, account, is_frozen));
+            }
+            _ => {}
         }
         self.registry.execute_operation(signer, operation, height)
     }

@@ -14,6 +14,7 @@ use super::operation::{Authorization, Operation};
 use super::{Digest, hash_parts};
 
 pub const MAX_TRANSFER_COUNT: u64 = 4000;
+pub const MAX_RECEIPT_COUNT: u64 = 32_000;
 pub const ISSUANCE_ACCOUNT: u32 = u32::MAX;
 pub const AUTHORITY_PARTICIPANT: u32 = u32::MAX;
 pub const GOVERNANCE_PARTICIPANT: u32 = u32::MAX - 1;
@@ -34,7 +35,13 @@ pub const GUARD_MISMATCH: Outcome = 10;
 pub const GUARD_REQUIRED: Outcome = 11;
 pub const PARTICIPANT_SUSPENDED: Outcome = 12;
 pub const SUSPENSION_MISMATCH: Outcome = 13;
-pub const OUTCOME_NAMES: [&str; 14] = [
+pub const DEADLINE_PASSED: Outcome = 14;
+pub const PAYER_BLOCKED: Outcome = 15;
+pub const PAYEE_BLOCKED: Outcome = 16;
+pub const PAYEE_CLOSED: Outcome = 17;
+pub const ACCEPTANCE_REQUIRED: Outcome = 18;
+pub const LINKED_FAILED: Outcome = 19;
+pub const OUTCOME_NAMES: [&str; 20] = [
     "settled",
     "payer_not_owned",
     "unknown_account",
@@ -49,6 +56,12 @@ pub const OUTCOME_NAMES: [&str; 14] = [
     "guard_required",
     "participant_suspended",
     "suspension_mismatch",
+    "deadline_passed",
+    "payer_blocked",
+    "payee_blocked",
+    "payee_closed",
+    "acceptance_required",
+    "linked_failed",
 ];
 
 pub fn parse_outcome(name: &str) -> Result<Outcome> {
@@ -109,15 +122,36 @@ pub struct Transfer {
     pub payee: u32,
     pub amount: u64,
     pub reference: Option<[u8; 16]>,
+    pub options: TransferOptions,
+}
+
+/// The fields of protocol version 5.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct TransferOptions {
+    pub deadline_ms: Option<u64>,
+    pub message_digest: Option<Digest>,
+    pub original_reference: Option<[u8; 16]>,
+    pub is_linked: bool,
 }
 
 impl Transfer {
     fn decode(reader: &mut Reader) -> Result<Self> {
+        let payer = reader.read_varint(u32::MAX.into())? as u32;
+        let payee = reader.read_varint(u32::MAX.into())? as u32;
+        let (amount, flags) = (reader.read_varint(u64::MAX)?, reader.read_u8()?);
+        ensure!(flags < 32, "transfer flags {flags} are unknown");
+        let has_bit = |bit: u8| flags >> bit & 1 == 1;
         Ok(Self {
-            payer: reader.read_varint(u32::MAX.into())? as u32,
-            payee: reader.read_varint(u32::MAX.into())? as u32,
-            amount: reader.read_varint(u64::MAX)?,
-            reference: reader.read_option(Reader::read_array)?,
+            payer,
+            payee,
+            amount,
+            reference: has_bit(0).then(|| reader.read_array()).transpose()?,
+            options: TransferOptions {
+                deadline_ms: has_bit(1).then(|| reader.read_u64()).transpose()?,
+                message_digest: has_bit(2).then(|| reader.read_array()).transpose()?,
+                original_reference: has_bit(3).then(|| reader.read_array()).transpose()?,
+                is_linked: has_bit(4),
+            },
         })
     }
 
@@ -125,8 +159,27 @@ impl Transfer {
         for value in [self.payer.into(), self.payee.into(), self.amount] {
             write_varint(output, value);
         }
-        output.push(self.reference.is_some().into());
+        let options = &self.options;
+        let bits = [
+            options.is_linked,
+            options.original_reference.is_some(),
+            options.message_digest.is_some(),
+            options.deadline_ms.is_some(),
+            self.reference.is_some(),
+        ];
+        output.push(
+            bits.iter()
+                .fold(0, |flags, &bit| flags << 1 | u8::from(bit)),
+        );
         output.extend(self.reference.iter().flatten());
+        output.extend(
+            options
+                .deadline_ms
+                .iter()
+                .flat_map(|time| time.to_be_bytes()),
+        );
+        output.extend(options.message_digest.iter().flatten());
+        output.extend(options.original_reference.iter().flatten());
     }
 }
 
@@ -193,7 +246,10 @@ impl Batch {
                     });
                 }
                 transfers = reader.read_list(MAX_TRANSFER_COUNT, Transfer::decode)?;
-                ensure!(!transfers.is_empty(), "batch {key} has no transfer");
+                ensure!(
+                    transfers.last().is_some_and(|last| !last.options.is_linked),
+                    "batch {key} has no transfer, or ends with a linked one"
+                );
                 ensure!(
                     kind == 0 || transfers.iter().all(|item| item.reference.is_some()),
                     "guarded batch {key} has a transfer without a reference"
@@ -227,6 +283,16 @@ impl Batch {
 
     pub fn build_signed_message(&self, network_id: &Digest) -> Vec<u8> {
         build_batch_message(network_id, &self.digest, self.guard)
+    }
+
+    pub fn needs_version_5(&self) -> bool {
+        matches!(
+            self.operation,
+            Some(Operation::SetAccountStatus { .. } | Operation::SetAccountFrozen { .. })
+        ) || self
+            .transfers
+            .iter()
+            .any(|transfer| transfer.options != TransferOptions::default())
     }
 
     pub fn count_receipts(&self) -> usize {

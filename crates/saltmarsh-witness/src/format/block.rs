@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-use super::batch::{Batch, MAX_TRANSFER_COUNT, Outcome, decode_outcomes};
+use super::batch::{Batch, MAX_RECEIPT_COUNT, Outcome, decode_outcomes};
 use super::codec::Reader;
 use super::merkle::Accumulator;
 use super::{Digest, hash_parts};
@@ -133,8 +133,8 @@ impl Block {
             "the payload of block {height} does not match payload_digest"
         );
         ensure!(
-            u64::from(receipt_count) <= MAX_TRANSFER_COUNT,
-            "receipt_count {receipt_count} of block {height} exceeds {MAX_TRANSFER_COUNT}"
+            u64::from(receipt_count) <= MAX_RECEIPT_COUNT,
+            "receipt_count {receipt_count} of block {height} exceeds {MAX_RECEIPT_COUNT}"
         );
         let mut block_outcomes = decode_outcomes(reader, receipt_count as usize)?.into_iter();
         let (mut batches, mut receipts, mut payload_receipt_count) =

@@ -33,6 +33,14 @@ impl Authority {
     }
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum AccountStatus {
+    #[default]
+    Open,
+    Closed,
+    AcceptanceRequired,
+}
+
 pub enum Operation {
     SetGuardPolicy {
         is_required: bool,
@@ -48,6 +56,14 @@ pub enum Operation {
     Resume {
         participant: u32,
         suspension_height: u64,
+    },
+    SetAccountStatus {
+        account: u32,
+        status: AccountStatus,
+    },
+    SetAccountFrozen {
+        account: u32,
+        is_frozen: bool,
     },
     /// A registration, a key rotation, new accounts or a validator change.
     Other,
@@ -83,6 +99,19 @@ impl Operation {
             9 => Self::Resume {
                 participant: reader.read_u32()?,
                 suspension_height: reader.read_u64()?,
+            },
+            10 => Self::SetAccountStatus {
+                account: reader.read_u32()?,
+                status: match reader.read_u8()? {
+                    0 => AccountStatus::Open,
+                    1 => AccountStatus::Closed,
+                    2 => AccountStatus::AcceptanceRequired,
+                    code => bail!("account status {code} is unknown"),
+                },
+            },
+            11 => Self::SetAccountFrozen {
+                account: reader.read_u32()?,
+                is_frozen: reader.read_option(|_| Ok(()))?.is_some(),
             },
             kind => bail!("operation kind {kind} is unknown"),
         })

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::batch::{Batch, MAX_TRANSFER_COUNT, Receipt, decode_outcomes};
+use super::batch::{Batch, MAX_RECEIPT_COUNT, Receipt, decode_outcomes};
 use super::block::{Header, HeaderSummary};
 use super::codec::Reader;
 use super::merkle::{evaluate_multiproof, fold_peaks, hash_leaf};
@@ -31,6 +31,9 @@ pub struct VerifiedClaims {
     pub receipts: Vec<ClaimedReceipt>,
     pub accounts: Vec<AccountState>,
 }
+
+/// What protocol version 5 adds to [`compute_max_proof_bytes`].
+pub const VERSION_5_PROOF_BYTES: usize = 152;
 
 /// Returns the documented size bound for a proof of one transfer or block.
 pub fn compute_max_proof_bytes(validator_count: usize) -> usize {
@@ -106,15 +109,18 @@ fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims
             derived_root.is_none_or(|root| root == receipts_root),
             "the receipts do not match receipts_root of block {height}"
         );
-        let accounts = reader.read_option(|reader| {
-            read_balance_claims(
-                reader,
-                header
+        match reader.read_u8()? {
+            0 => {}
+            kind @ (1 | 2) => {
+                let header = header
                     .as_ref()
-                    .context("a summarized header has balances")?,
-            )
-        })?;
-        claims.accounts.extend(accounts.into_iter().flatten());
+                    .context("a summarized header has balances")?;
+                claims
+                    .accounts
+                    .extend(read_balance_claims(reader, header, kind == 2)?);
+            }
+            kind => bail!("balance claims kind {kind} is unknown"),
+        }
         let digest = summary.compute_block_digest(&receipts_root);
         claims.blocks.push((height, digest));
         if kind != 0 {
@@ -163,7 +169,7 @@ fn read_receipt_claims(
     claimed_receipts: &mut Vec<ClaimedReceipt>,
 ) -> Result<Option<Digest>> {
     let mut leaves = Vec::new();
-    for _ in 0..reader.read_varint(MAX_TRANSFER_COUNT)? {
+    for _ in 0..reader.read_varint(MAX_RECEIPT_COUNT)? {
         let first_position = u32::from(reader.read_u16()?);
         let receipts = match reader.read_option(Batch::decode)? {
             None => vec![Receipt::decode(reader)?],
@@ -196,7 +202,11 @@ fn read_receipt_claims(
     ))
 }
 
-fn read_balance_claims(reader: &mut Reader, header: &Header) -> Result<Vec<AccountState>> {
+fn read_balance_claims(
+    reader: &mut Reader,
+    header: &Header,
+    has_restrictions: bool,
+) -> Result<Vec<AccountState>> {
     let (account_count, metadata_digest) = (reader.read_u64()?, reader.read_slice(32)?);
     let height = header.checkpoint_height;
     let mut leaves = Vec::new();
@@ -209,6 +219,7 @@ fn read_balance_claims(reader: &mut Reader, header: &Header) -> Result<Vec<Accou
             balance: reader.read_u64()?,
         };
         let _salt = reader.read_slice(16)?;
+        let _restrictions = reader.read_slice(has_restrictions.into())?;
         leaves.push((
             state.account.into(),
             hash_leaf(reader.get_consumed_bytes(start)),

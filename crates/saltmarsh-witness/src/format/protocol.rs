@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use super::codec::Reader;
 
-/// The last five are absent from version 1.
+/// Version 1 has only the first five.
 #[derive(Clone, Default, Deserialize)]
 #[serde(default)]
 pub struct Parameters {
@@ -19,6 +19,8 @@ pub struct Parameters {
     max_block_bytes: u64,
     max_payload_bytes_per_s: u64,
     max_accounts: u64,
+    /// `None` at its default.
+    pub max_block_transfers: Option<u64>,
 }
 
 impl Parameters {
@@ -52,7 +54,7 @@ pub struct Protocol {
 }
 
 impl Protocol {
-    pub fn decode(reader: &mut Reader) -> Result<Self> {
+    pub fn decode(reader: &mut Reader, has_block_limit: bool) -> Result<Self> {
         let version = u16::from_be_bytes(reader.read_array()?);
         ensure!(version >= 2, "protocol version {version} is below 2");
         let parameters = Parameters {
@@ -66,6 +68,7 @@ impl Protocol {
             max_block_bytes: reader.read_u64()?,
             max_payload_bytes_per_s: reader.read_u64()?,
             max_accounts: reader.read_u64()?,
+            max_block_transfers: has_block_limit.then(|| reader.read_u64()).transpose()?,
         };
         Ok(Self {
             version,
@@ -76,5 +79,14 @@ impl Protocol {
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.extend(self.version.to_be_bytes());
         self.parameters.encode(10, output);
+        let block_limit = self.parameters.max_block_transfers.iter();
+        output.extend(block_limit.flat_map(|limit| limit.to_be_bytes()));
+    }
+
+    /// Returns the version of a genesis or validator set that has `protocol`.
+    pub fn get_format_version(protocol: Option<&Self>) -> u8 {
+        protocol.map_or(1, |protocol| {
+            2 + u8::from(protocol.parameters.max_block_transfers.is_some())
+        })
     }
 }

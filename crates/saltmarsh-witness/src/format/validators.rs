@@ -178,7 +178,7 @@ impl Genesis {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut output = vec![1 + u8::from(self.protocol_version.is_some())];
+        let mut output = vec![Protocol::get_format_version(self.get_protocol().as_ref())];
         write_bytes(&mut output, self.network_name.as_bytes());
         output.extend(self.timestamp_ms.to_be_bytes());
         write_bytes(&mut output, self.currency.as_bytes());
@@ -241,7 +241,7 @@ pub struct ValidatorSet {
 
 impl ValidatorSet {
     pub fn compute_digest(&self) -> Digest {
-        let mut output = vec![1 + u8::from(self.protocol.is_some())];
+        let mut output = vec![Protocol::get_format_version(self.protocol.as_ref())];
         output.extend(self.network_id);
         output.extend(self.epoch.to_be_bytes());
         if let Some(protocol) = &self.protocol {
@@ -318,15 +318,19 @@ impl ValidatorSet {
     /// `Finalization || ValidatorSet`, and returns the next set.
     pub fn verify_transition(&self, reader: &mut Reader) -> Result<Self> {
         let boundary = self.verify_finalization(reader)?;
-        let version = reader.read_version()?;
+        let version = reader.read_u8()?;
+        ensure!(
+            matches!(version, 1..=3),
+            "validator set version {version} is not 1, 2 or 3"
+        );
         let (network_id, epoch) = (reader.read_array()?, reader.read_u64()?);
         ensure!(
             network_id == self.network_id && epoch == self.epoch + 1,
             "the set of epoch {epoch} does not follow epoch {} of this network",
             self.epoch
         );
-        let protocol = (version == 2)
-            .then(|| Protocol::decode(reader))
+        let protocol = (version >= 2)
+            .then(|| Protocol::decode(reader, version == 3))
             .transpose()?;
         read_falcon_scheme(reader)?;
         let next_set = Self {

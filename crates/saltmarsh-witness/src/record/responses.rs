@@ -13,7 +13,7 @@ use crate::event::{
     BatchStatus, Cursor, EntryHasher, Execution, FeedEntry, FeedFilter, ProofSummary, ProofTarget,
     Request, Response, ValidatorBitmap,
 };
-use crate::format::batch::{BatchKey, Transfer, parse_outcome};
+use crate::format::batch::{BatchKey, Transfer, TransferOptions, parse_outcome};
 use crate::format::block::Block;
 use crate::format::codec::Reader;
 use crate::format::proof::{
@@ -102,6 +102,11 @@ struct EntryJson {
     payee: u32,
     amount: Amount,
     reference: Option<Uuid>,
+    deadline_ms: Option<u64>,
+    message_digest: Option<String>,
+    original_reference: Option<Uuid>,
+    #[serde(default)]
+    is_linked: bool,
     outcome: String,
     balance: Option<Amount>,
 }
@@ -420,6 +425,16 @@ fn parse_entries(entries: &[EntryJson]) -> Result<Vec<FeedEntry>> {
                 payee: entry.payee,
                 amount: entry.amount.0,
                 reference: entry.reference.map(Uuid::into_bytes),
+                options: TransferOptions {
+                    deadline_ms: entry.deadline_ms,
+                    message_digest: entry
+                        .message_digest
+                        .as_ref()
+                        .map(hex::FromHex::from_hex)
+                        .transpose()?,
+                    original_reference: entry.original_reference.map(Uuid::into_bytes),
+                    is_linked: entry.is_linked,
+                },
             },
             outcome: parse_outcome(&entry.outcome)?,
         })

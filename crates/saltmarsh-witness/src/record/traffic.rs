@@ -14,8 +14,8 @@ use super::guards::GuardTracker;
 use crate::event::{BatchInfo, BatchKind, RunInfo};
 use crate::format::Digest;
 use crate::format::batch::{
-    BatchKey, Guard, ISSUANCE_ACCOUNT, MAX_TRANSFER_COUNT, Transfer, build_batch_message,
-    encode_batch_body, hash_batch_body,
+    BatchKey, Guard, ISSUANCE_ACCOUNT, MAX_TRANSFER_COUNT, Transfer, TransferOptions,
+    build_batch_message, encode_batch_body, hash_batch_body,
 };
 use crate::format::codec::write_bytes;
 use crate::format::validators::FALCON_SIGNATURE_BYTES;
@@ -82,6 +82,22 @@ pub fn sample_recurring_reference(rng: &mut impl Rng, scheduled_us: u64) -> [u8;
     u128::from(number).to_be_bytes()
 }
 
+/// Whether a deadline passes depends on the latency of the batch, which is sent at `now_ms`.
+fn add_options(rng: &mut impl Rng, transfers: &mut [Transfer], scheduled_us: u64, now_ms: u64) {
+    for (index_from_end, transfer) in transfers.iter_mut().rev().enumerate() {
+        transfer.options = TransferOptions {
+            deadline_ms: rng
+                .random_bool(0.3)
+                .then(|| now_ms + rng.random_range(0..2000)),
+            message_digest: rng.random_bool(0.5).then(|| rng.random()),
+            original_reference: rng
+                .random_bool(0.05)
+                .then(|| sample_recurring_reference(rng, scheduled_us)),
+            is_linked: index_from_end > 0 && rng.random_bool(0.4),
+        };
+    }
+}
+
 #[derive(Clone)]
 pub struct SignedBatch {
     pub info: BatchInfo,
@@ -98,6 +114,7 @@ pub struct Traffic {
     /// Whether genesis has that protocol version, so that validators support guards, searches and
     /// binary feed pages.
     pub has_version_3: bool,
+    has_version_5: bool,
     pub guards: Mutex<GuardTracker>,
     info: RunInfo,
     signers: Vec<Signer>,
@@ -132,6 +149,7 @@ impl Traffic {
         }
         Ok(Self {
             has_version_3: genesis.protocol_version >= Some(3),
+            has_version_5: genesis.protocol_version >= Some(5),
             guards: Mutex::default(),
             info: info.clone(),
             signers,
@@ -166,6 +184,7 @@ impl Traffic {
             payee: self.sample_account(rng),
             amount: sample_log_normal(rng, 5000.0),
             reference: rng.random_bool(0.9).then(|| rng.random()),
+            options: TransferOptions::default(),
         };
         match rng.random_range(0..2000) {
             // Whether an amount of this size settles depends on the order of execution.
@@ -241,6 +260,9 @@ impl Traffic {
             if transfer.reference.is_none() && (guard.is_some() || rng.random_ratio(1, 20)) {
                 transfer.reference = Some(sample_recurring_reference(rng, scheduled_us));
             }
+        }
+        if self.has_version_5 && rng.random_bool(0.5) {
+            add_options(rng, &mut transfers, scheduled_us, now_ms);
         }
         // A signature for another network is well-formed but invalid.
         let network_id: Digest = if kind == BatchKind::InvalidSignature {
