@@ -120,6 +120,9 @@ impl fmt::Display for CampaignReport {
             if self.options.has_latest_protocol {
                 write!(formatter, " --latest-protocol")?;
             }
+            if self.options.has_unreleased_protocol {
+                write!(formatter, " --unreleased-protocol")?;
+            }
             if self.options.has_unlimited_disk_loss {
                 write!(formatter, " --unlimited-disk-loss")?;
             }

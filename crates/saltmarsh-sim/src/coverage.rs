@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use saltmarsh_types::Outcome;
 use strum::{EnumIter, IntoStaticStr};
 
 /// A reaction of an honest validator, or a check that had something to verify.
@@ -55,11 +56,15 @@ pub(crate) enum CodePath {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Coverage(BTreeMap<&'static str, u64>);
+pub struct Coverage {
+    event_counts: BTreeMap<&'static str, u64>,
+    /// Indexed by code.
+    outcome_counts: [u64; Outcome::ALL.len()],
+}
 
 impl Coverage {
     pub(crate) fn record_event(&mut self, event: impl Into<&'static str>) {
-        *self.0.entry(event.into()).or_default() += 1;
+        *self.event_counts.entry(event.into()).or_default() += 1;
     }
 
     pub(crate) fn record_event_if(&mut self, has_occurred: bool, event: impl Into<&'static str>) {
@@ -68,13 +73,22 @@ impl Coverage {
         }
     }
 
+    pub(crate) fn record_outcome(&mut self, outcome: Outcome) {
+        self.outcome_counts[outcome as usize] += 1;
+    }
+
+    /// Returns the number of final receipts with `outcome`.
+    pub fn get_outcome_count(&self, outcome: Outcome) -> u64 {
+        self.outcome_counts[outcome as usize]
+    }
+
     /// Returns the count of `name`, such as `path/snapshot_import`.
     pub fn get_count(&self, name: &str) -> u64 {
-        self.0.get(name).copied().unwrap_or(0)
+        self.event_counts.get(name).copied().unwrap_or(0)
     }
 
     /// Returns the names with a nonzero count, in ascending order.
     pub fn list_names(&self) -> impl Iterator<Item = &'static str> {
-        self.0.keys().copied()
+        self.event_counts.keys().copied()
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use saltmarsh_types::testing::LedgerModel;
 use saltmarsh_types::{
-    Batch, BatchKey, Epoch, ExecutedBlock, Genesis, Header, Height, ParticipantId, ProtocolVersion,
-    ValidatorSet,
+    Batch, BatchKey, Epoch, ExecutedBlock, Genesis, Header, Height, Operation, ParticipantId,
+    ProtocolVersion, ValidatorSet,
 };
 
 use crate::coverage::CodePath;
@@ -75,7 +75,7 @@ impl ChainModel {
             .retain(|_, batch_height| *batch_height <= height);
     }
 
-    pub(super) fn get_accounts(&self, height: Height) -> &LedgerModel {
+    pub(crate) fn get_accounts(&self, height: Height) -> &LedgerModel {
         &self.blocks[height.0 as usize].1
     }
 
@@ -174,8 +174,10 @@ impl ChainModel {
                 executed.outcomes
             );
             for outcome in expected {
+                coverage.record_outcome(outcome);
                 coverage.record_event(match batch.operation() {
-                    Some(_) => CodePath::EpochChange,
+                    Some(Operation::ChangeValidators(_)) => CodePath::EpochChange,
+                    Some(_) => continue,
                     None if outcome.is_settled() => CodePath::SettledTransfer,
                     None => CodePath::RejectedTransfer,
                 });

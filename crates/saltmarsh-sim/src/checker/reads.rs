@@ -93,6 +93,13 @@ impl Checker {
             "P6: node {node} has balances {balances:?} at height {height}; expected {:?}",
             expected.balances()
         );
+        for account in (0..state.account_count()).map(AccountId) {
+            let actual = state.get_account(account).map(|value| value.restrictions);
+            assert!(
+                actual == Some(expected.get_restrictions(account)),
+                "P6: node {node} has {actual:?} for account {account} at height {height}"
+            );
+        }
         let totals = [
             balances.iter().copied().map(u128::from).sum(),
             state.supply().get_total(),

@@ -96,6 +96,13 @@ impl Run {
         let transfers = (0..self.random.random_range(1..=4))
             .map(|_| self.draw_transfer())
             .collect();
+        if self.plan.has_unreleased_protocol {
+            let content = self.draw_version_5_content(participant, transfers);
+            return self
+                .cluster
+                .test_network()
+                .sign_batch(participant, id, &content);
+        }
         self.cluster
             .test_network()
             .sign_transfers(participant, id, transfers)
@@ -149,7 +156,15 @@ impl Run {
             self.key_generation += 1;
             build_key_rotation(&validators, id, self.key_generation)
         } else if fault == Fault::ProtocolChange {
-            build_protocol_change(&validators, ProtocolVersion::LATEST, |parameters| {
+            let version = match self.plan.has_unreleased_protocol {
+                true => ProtocolVersion::V5,
+                false => ProtocolVersion::LATEST,
+            };
+            build_protocol_change(&validators, version, |parameters| {
+                if validators.rules().has_large_blocks {
+                    parameters.max_block_transfers =
+                        choose_value(&mut self.random, [4000, 4001, 32_000]);
+                }
                 parameters.block_interval_ms = choose_value(&mut self.random, [50, 100, 400]);
                 parameters.term_duration_ms = choose_value(&mut self.random, [400, 1000]);
             })

@@ -7,6 +7,7 @@ mod liveness;
 mod network_faults;
 mod plan;
 mod restart;
+mod version_5;
 mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +44,9 @@ pub struct RunOptions {
     /// Start with the latest protocol version, not with version 1 or 3
     #[arg(long = "latest-protocol")]
     pub has_latest_protocol: bool,
+    /// Start with or upgrade to the unreleased protocol version 5, and use its features
+    #[arg(long = "unreleased-protocol", conflicts_with = "has_latest_protocol")]
+    pub has_unreleased_protocol: bool,
     /// Print every event
     #[arg(long = "trace")]
     pub is_trace_enabled: bool,

@@ -46,6 +46,7 @@ pub(super) struct Plan {
     pub behaviors: BTreeMap<Behavior, f64>,
     /// Whether any number of disks may be lost at once. Safety must hold regardless.
     pub has_unlimited_disk_loss: bool,
+    pub has_unreleased_protocol: bool,
 }
 
 impl Plan {
@@ -97,6 +98,7 @@ impl Plan {
             twin_nodes,
             behaviors,
             has_unlimited_disk_loss: random.random_ratio(1, 16) || options.has_unlimited_disk_loss,
+            has_unreleased_protocol: options.has_unreleased_protocol,
         }
     }
 
@@ -117,7 +119,14 @@ impl Plan {
             term_duration_ms: choose_value(random, [100, 400, 1000, 4000]),
             ..Parameters::default()
         };
-        if options.has_latest_protocol {
+        if options.has_unreleased_protocol {
+            ProtocolVersion::enable_unreleased_version();
+            let is_upgraded = self.faults.contains(&Fault::ProtocolChange) && random.random();
+            config.genesis.protocol_version = match is_upgraded {
+                true => ProtocolVersion::LATEST,
+                false => ProtocolVersion::V5,
+            };
+        } else if options.has_latest_protocol {
             config.genesis.protocol_version = ProtocolVersion::LATEST;
         } else if random.random_ratio(1, 6) {
             config.genesis.protocol_version = ProtocolVersion::V1;

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::thread::available_parallelism;
 
 use saltmarsh_sim::{Campaign, CampaignReport, RunOptions, run_seed};
+use saltmarsh_types::Outcome;
 
 const MAX_THREAD_COUNT: usize = 8;
 
@@ -40,6 +41,22 @@ fn promises_hold_from_a_genesis_of_the_latest_protocol_version() {
     let report = run_campaign(4000..4300, options);
     let seed_count = report.coverage["path/epoch_change_under_latest_protocol"];
     assert!(seed_count >= 20, "{report}");
+}
+
+#[test]
+fn promises_hold_in_protocol_version_5_and_each_of_its_outcomes_occurs() {
+    let options = RunOptions {
+        has_unreleased_protocol: true,
+        ..RunOptions::default()
+    };
+    run_campaign(7000..7250, options);
+    let reports = Vec::from_iter((7250..7300).map(|seed| run_seed(seed, &options)));
+    for &outcome in &Outcome::ALL[Outcome::DeadlinePassed as usize..] {
+        let mut counts = reports
+            .iter()
+            .map(|report| report.coverage.get_outcome_count(outcome));
+        assert!(counts.any(|count| count > 0), "no seed has {outcome}");
+    }
 }
 
 #[test]
