@@ -44,6 +44,7 @@ fn generate_payment() -> Payment {
         payer: AccountId(rand::random_range(0..250)),
         payee: AccountId(rand::random_range(0..1000)),
         amount: 1,
+        options: Default::default(),
     }
 }
 

@@ -144,6 +144,18 @@ impl Client {
         Ok(chain_time.estimate.lock().timestamp_ms)
     }
 
+    /// Returns the `deadline_ms` of a transfer that must execute within `timeout`.
+    ///
+    /// It counts from the earlier of the local time and the latest block's, so that neither a fast
+    /// clock nor a stall extends it. Block time can lag, so only the transfer's result shows whether
+    /// the deadline has passed.
+    pub async fn compute_deadline_ms(&self, timeout: Duration) -> Result<u64, ClientError> {
+        // An outdated block time shortens the timeout, by at most a tenth.
+        self.refresh_time(timeout / 10).await?;
+        let start_ms = self.get_certified_time_ms().await?.min(get_unix_time_ms());
+        Ok(start_ms.saturating_add(timeout.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+
     /// Waits until the chain's time is near the local clock's, or else until the chain advances,
     /// which shows that the local clock is the wrong one. An ID from a stalled chain would expire
     /// with the first new block. It fails after the submission timeout.

@@ -64,8 +64,9 @@ pub use reference::{is_placeholder_reference, normalize_number, parse_reference}
 pub use saltmarsh_api::{self as api, Cursor, Execution};
 pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
 pub use saltmarsh_types::{
-    self as types, AccountId, Batch, BatchId, BatchKey, Height, Outcome, ParticipantId, Reference,
-    Transfer, ValidatorId,
+    self as types, AccountId, AccountStatus, Batch, BatchId, BatchKey, Height, Outcome,
+    ParticipantId, Reference, Transfer, TransferOptions, ValidatorId, compute_message_digest,
+    derive_message_salt, link_transfers,
 };
 pub use search::FoundTransfers;
 pub use submit::SubmitOptions;

@@ -8,8 +8,8 @@ use saltmarsh_api::files::{ClientFile, FileError};
 use saltmarsh_api::{Cursor, Execution, SupplyResponse};
 use saltmarsh_crypto::{PublicKey, Signature};
 use saltmarsh_types::{
-    AccountId, Batch, BatchContent, BatchId, BatchKey, Height, Operation, Outcome, ParticipantId,
-    Reference, Transfer, build_possession_message,
+    AccountId, AccountStatus, Batch, BatchContent, BatchId, BatchKey, Height, Operation, Outcome,
+    ParticipantId, Reference, Transfer, build_possession_message, split_linked_groups,
 };
 
 use crate::keys::{Passphrase, Signer, load_signer, read_passphrase_file, sign_and_verify};
@@ -49,6 +49,21 @@ impl TransferReceipt {
             outcome: execution.outcomes[index],
         }
     }
+}
+
+/// Splits `transfers` between linked groups only.
+fn split_into_batches(mut transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {
+    std::iter::from_fn(move || {
+        let mut groups = split_linked_groups(transfers).map(<[_]>::len);
+        let mut transfer_count = groups.next()?;
+        while let Some(size) = groups
+            .next()
+            .filter(|size| transfer_count + size <= TRANSFERS_PER_BATCH)
+        {
+            transfer_count += size;
+        }
+        transfers.split_off(..transfer_count)
+    })
 }
 
 /// A client with a signing key.
@@ -166,13 +181,13 @@ impl Participant {
     }
 
     /// Submits any number of `transfers` in batches of 1,000, and returns one result per transfer
-    /// in the same order. Batches execute in any order.
+    /// in the same order. Batches execute in any order. A batch that would end within a linked group
+    /// ends before it instead, or with it if the group has more than 1,000 transfers.
     pub async fn send_transfers(
         &self,
         transfers: &[Transfer],
     ) -> Vec<Result<TransferReceipt, SubmitError>> {
-        let sends: Vec<_> = transfers
-            .chunks(TRANSFERS_PER_BATCH)
+        let sends: Vec<_> = split_into_batches(transfers)
             .map(|chunk| self.send_chunk(chunk))
             .collect();
         stream::iter(sends)
@@ -349,6 +364,26 @@ impl Participant {
         .await
     }
 
+    /// Sets which payments `account` receives. Only its owner may do this.
+    pub async fn set_account_status(
+        &self,
+        account: AccountId,
+        status: AccountStatus,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::SetAccountStatus { account, status })
+            .await
+    }
+
+    /// Freezes or unfreezes `account`. Only the authority may do this.
+    pub async fn set_account_frozen(
+        &self,
+        account: AccountId,
+        is_frozen: bool,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::SetAccountFrozen { account, is_frozen })
+            .await
+    }
+
     async fn send_numbered_operation<Number>(
         &self,
         build_operation: impl Fn(&SupplyResponse) -> (Number, Operation),
@@ -402,5 +437,24 @@ impl Participant {
             .sign_in_background(id.map_err(SubmitError::NotSent)?, content.clone())
             .await?;
         Ok((batch.key(), self.client.submit_batch(&batch).await?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::link_transfers;
+
+    use super::*;
+
+    #[test]
+    fn no_batch_splits_a_linked_group() {
+        let transfer = Transfer::new(AccountId(0), AccountId(1), 1);
+        let group_sizes = [vec![1; 1999], vec![2, 1500, 1]].concat();
+        let groups = group_sizes
+            .iter()
+            .map(|&size| link_transfers(vec![transfer.clone(); size]));
+        let transfers = Vec::from_iter(groups.flatten());
+        let sizes = Vec::from_iter(split_into_batches(&transfers).map(<[_]>::len));
+        assert_eq!(sizes, [1000, 999, 2, 1500, 1]);
     }
 }

@@ -171,6 +171,7 @@ fn build_payment(file: &PaymentFile, identity: &RunIdentity, row_index: usize) -
         payer: transfer.payer,
         payee: transfer.payee,
         amount: transfer.amount,
+        options: Default::default(),
     }
 }
 
@@ -181,7 +182,7 @@ pub fn get_attempt(result: PaymentResult) -> PaymentResult {
             existing,
             receipt: Some(receipt),
         }) => Ok(PaymentReceipt {
-            payment: existing,
+            payment: *existing,
             receipt,
             is_repeated: true,
         }),

@@ -158,6 +158,7 @@ impl<'a> Run<'a> {
                 payer: account,
                 payee: account,
                 amount: 0,
+                options: Default::default(),
             },
             // It moves no funds, so a retry needs no option.
             rejected_batch_id: previous.map(|found| found.batch_id()),

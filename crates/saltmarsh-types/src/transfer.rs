@@ -137,6 +137,21 @@ impl TransferOptions {
     }
 }
 
+/// The flags and the fields, for storing options apart from their transfer.
+impl Encode for TransferOptions {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push(self.compute_flags());
+        self.encode_fields(output);
+    }
+}
+
+impl Decode for TransferOptions {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let flags = reader.read()?;
+        Self::decode_fields(reader, flags)
+    }
+}
+
 /// [`TransferOptions`] behind a pointer, which is null if none is set. This keeps plain transfers small.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct SharedOptions(Option<Arc<TransferOptions>>);

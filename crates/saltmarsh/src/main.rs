@@ -13,6 +13,7 @@ mod exit;
 mod files;
 mod keys;
 mod local_network;
+mod message;
 mod parsers;
 
 use std::process::ExitCode;

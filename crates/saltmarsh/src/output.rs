@@ -181,17 +181,35 @@ pub fn describe_operation(operation: &OperationJson) -> String {
     }
 }
 
-/// Formats the payer, payee and reference of `transfer`.
+/// Formats the payer, payee, reference and options of `transfer`.
 pub fn format_route(transfer: &Transfer) -> String {
     let route = match (transfer.payer, transfer.payee) {
         (AccountId::ISSUANCE, payee) => format!("issued to account {payee}"),
         (payer, AccountId::ISSUANCE) => format!("redeemed from account {payer}"),
         (payer, payee) => format!("from account {payer} to account {payee}"),
     };
-    match transfer.reference {
-        Some(reference) => format!("{route}, reference {reference}"),
-        None => route,
-    }
+    let options = &transfer.options;
+    let parts = [
+        transfer
+            .reference
+            .map(|reference| format!(", reference {reference}")),
+        options
+            .original_reference
+            .map(|reference| format!(", returns {reference}")),
+        options
+            .message_digest
+            .map(|digest| format!(", message digest {digest}")),
+        options
+            .deadline_ms
+            .map(|time_ms| format!(", deadline {}", format_timestamp(time_ms))),
+        options
+            .is_linked
+            .then(|| ", linked to the next transfer".into()),
+    ];
+    parts
+        .into_iter()
+        .flatten()
+        .fold(route, |text, part| text + &part)
 }
 
 /// Returns a bar on standard error, which is hidden unless that is a terminal.

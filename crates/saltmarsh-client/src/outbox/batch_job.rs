@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{ErrorCode, Execution};
-use saltmarsh_types::{BatchContent, BatchKey, Guard, Outcome, ProtocolVersion};
+use saltmarsh_types::{BatchContent, BatchKey, Guard, Outcome, ProtocolVersion, TransferOptions};
 use tokio::time::{Instant, sleep};
 
 use super::error::{OutboxError, PaymentResult};
 use super::follower::SyncTarget;
+use super::linked::{find_group_conflict, list_group_sizes, unify_results};
 use super::payment::{BatchTag, PaymentReceipt};
 use super::pending::{Call, Group, compare_content};
 use super::sender::Sender;
@@ -83,16 +84,52 @@ impl BatchJob {
         }
     }
 
-    /// Ends the calls that have a result in `results`, which has an item for each call.
-    fn report_results(&mut self, results: Vec<Option<PaymentResult>>) {
-        let mut finished = Vec::new();
-        for (call, result) in std::mem::take(&mut self.calls).into_iter().zip(results) {
-            match result {
-                None if !call.is_cancelled() => self.calls.push(call),
-                result => finished.push((call, result)),
+    /// Ends the calls that have a result in `results`, which has an item for each call. The calls of a
+    /// linked group end together.
+    fn report_results(&mut self, mut results: Vec<Option<PaymentResult>>) {
+        let (mut finished, group_sizes) = (Vec::new(), list_group_sizes(&self.calls));
+        let (mut calls, mut results) = (
+            std::mem::take(&mut self.calls).into_iter(),
+            &mut results[..],
+        );
+        for size in group_sizes {
+            let group_results = results
+                .split_off_mut(..size)
+                .expect("each call has an item");
+            unify_results(group_results);
+            let is_finished = group_results[0].is_some()
+                || calls.as_slice()[..size].iter().any(Call::is_cancelled);
+            let group = calls.by_ref().take(size);
+            match is_finished {
+                true => finished.extend(group.zip(group_results.iter_mut().map(Option::take))),
+                false => self.calls.extend(group),
             }
         }
         self.sender.pending.finish_calls(finished);
+    }
+
+    /// Ends the calls with options if the network would refuse their whole batch. Returns whether it
+    /// has ended any.
+    async fn refuse_unsupported_options(&mut self) -> Result<bool, OutboxError> {
+        let client = &self.sender.client;
+        let has_options = |call: &Call| call.request.payment.options != TransferOptions::NONE;
+        let is_supported = || {
+            client
+                .shared
+                .finality
+                .find_upgrade(ProtocolVersion::V5)
+                .is_some()
+        };
+        if !self.calls.iter().any(has_options) || is_supported() {
+            return Ok(false);
+        }
+        client.sync_transitions().await?;
+        if is_supported() {
+            return Ok(false);
+        }
+        let refuse_call = |call| has_options(call).then_some(Err(OutboxError::OptionsUnsupported));
+        self.report_results(self.calls.iter().map(refuse_call).collect());
+        Ok(true)
     }
 
     async fn run_attempt(&mut self) -> Result<(), OutboxError> {
@@ -100,7 +137,7 @@ impl BatchJob {
         let Some(guard) = self.check_references().await? else {
             return Ok(());
         };
-        if !self.wait_for_guards().await? {
+        if self.refuse_unsupported_options().await? || !self.wait_for_guards().await? {
             return Ok(());
         }
         if !self.is_legacy_checked {
@@ -162,6 +199,17 @@ impl BatchJob {
                 }
                 Err(error) => return Err(error),
             });
+        }
+        let mut remaining_results = &mut results[..];
+        for size in list_group_sizes(&self.calls) {
+            let group_results = remaining_results
+                .split_off_mut(..size)
+                .expect("each call has an item");
+            if let Some(conflict) = find_group_conflict(group_results) {
+                // An incomplete history can lack the results of the group's other payments.
+                needs_latest |= !is_current;
+                group_results.fill(is_current.then(|| Err(self.add_unresolved_batch(conflict))));
+            }
         }
         self.report_results(results);
         let target = match needs_latest && !is_current {

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use saltmarsh_api::files::FileError;
-use saltmarsh_types::{BatchId, BatchKey, GUARD_WINDOW_BLOCKS, Height, ValidatorId};
+use saltmarsh_types::{
+    BatchId, BatchKey, GUARD_WINDOW_BLOCKS, GUARD_WINDOW_REFERENCES, Height, ValidatorId,
+};
 
 use super::payment::{Payment, PaymentReceipt};
 use crate::{ClientError, SubmitError, TransferReceipt};
@@ -16,13 +18,25 @@ pub enum OutboxError {
     /// The reference's result has other content. If `receipt` is `None`, another call is paying that.
     #[error("{}", describe_conflict(existing, *receipt))]
     Conflict {
-        existing: Payment,
+        existing: Box<Payment>,
         receipt: Option<TransferReceipt>,
     },
     #[error("the nil and max UUIDs are placeholders; a payment needs a unique reference")]
     NilReference,
     #[error("paying a reference requires protocol version 3; upgrade the network's protocol")]
     ProtocolTooOld,
+    #[error(
+        "a deadline, message digest, original reference or linked group requires protocol version 5, which the network has not reached"
+    )]
+    OptionsUnsupported,
+    #[error("the linked group is invalid: {0}")]
+    InvalidGroup(&'static str),
+    /// Some references of a linked group have a result, such as `existing`, and others do not have the same one.
+    #[error(
+        "the linked group was not sent, because its reference {} has the result {} in batch {}, which its other references do not share",
+        existing.payment.reference, existing.receipt.outcome, existing.batch_id()
+    )]
+    GroupConflict { existing: Box<PaymentReceipt> },
     /// The record lacks payments up to `gap_end`, which `accepted_pruned_height` does not cover.
     #[error(
         "the validators have pruned earlier payments that the payment record lacks, up to height {gap_end}, so a reference may be paid already; restore a backup of the record, or configure a validator that has the history; if the references, or the run ID of a file, were unused up to that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
@@ -81,7 +95,7 @@ pub enum OutboxError {
     UnmigratedQueue { path: PathBuf },
     /// Nothing was paid: each batch was rejected as `stale_guard`, or expired.
     #[error(
-        "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"
+        "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than batch_ttl_ms and less than the guard window, which is {GUARD_WINDOW_BLOCKS} blocks, or {GUARD_WINDOW_REFERENCES} references of all participants since protocol version 5"
     )]
     OutdatedBatches { batch_count: usize },
     /// The payment was waiting for a batch of other payments, which failed with this error.
@@ -124,10 +138,16 @@ impl OutboxError {
 }
 
 fn describe_conflict(existing: &Payment, receipt: Option<TransferReceipt>) -> String {
-    let content = format!(
+    let mut content = format!(
         "{} minor units from account {} to account {}",
         existing.amount, existing.payer, existing.payee
     );
+    if let Some(digest) = existing.options.message_digest {
+        content += &format!(" with message_digest {digest}");
+    }
+    if let Some(reference) = existing.options.original_reference {
+        content += &format!(" as a return of {reference}");
+    }
     let (usage, remedy) = match receipt.map(|receipt| (receipt.outcome, receipt.batch_key.id)) {
         None => (format!("is being used to pay {content}"), ""),
         Some((outcome, id)) if outcome.is_settled() => {

@@ -17,6 +17,7 @@ mod history;
 mod imports;
 mod index;
 mod legacy;
+mod linked;
 mod options;
 mod payment;
 mod pending;
@@ -202,6 +203,20 @@ impl Outbox {
             .confirm_payee(request.payment.payee, payee_institution)
             .await?;
         self.send_payment(request).await
+    }
+
+    /// Like [`Self::send_payment`] for a linked group of 1 to 1,000 payments, which settle together
+    /// or not at all. The results are in order, and all settled or all rejected.
+    ///
+    /// The group is sent only if each request would be sent by itself. So a retry names the rejected
+    /// batch in each request.
+    pub async fn send_linked_payments(
+        &self,
+        requests: impl IntoIterator<Item = impl Into<PaymentRequest>>,
+    ) -> Result<Vec<PaymentReceipt>, OutboxError> {
+        let mut requests = Vec::from_iter(requests.into_iter().map(Into::into));
+        linked::link_requests(&mut requests)?;
+        self.0.sender.pending.run_linked_requests(&requests).await
     }
 
     /// Pays any number of `requests` in bounded memory, and yields their results in order. Each

@@ -5,7 +5,7 @@ use std::fmt;
 use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_types::{
     AccountId, BatchId, BatchKey, Decode, DecodeError, Encode, Height, Reader, Reference, Transfer,
-    impl_struct_codec,
+    TransferOptions,
 };
 
 use crate::{TransferReceipt, parse_reference};
@@ -13,6 +13,9 @@ use crate::{TransferReceipt, parse_reference};
 /// Bytes 9 to 12 of each reference that a run of a payment file derives. Such a reference names a row of
 /// that run and no invoice, also after it was copied into another file.
 pub const DERIVED_REFERENCE_MARKER: [u8; 4] = *b"RUN5";
+
+/// Precedes the options of an encoded [`PaymentReceipt`], if it has any. No outcome has this code.
+const OPTIONS_MARKER: u8 = u8::MAX;
 
 /// The last bytes of a batch ID. Every receipt has that ID, so the tag tells who sent a payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,16 +64,38 @@ pub struct Payment {
     pub payer: AccountId,
     pub payee: AccountId,
     pub amount: u64,
+    /// They need protocol version 5. [`Outbox::send_linked_payments`](super::Outbox::send_linked_payments)
+    /// sets `is_linked`, and every other call refuses it.
+    pub options: TransferOptions,
 }
 
-impl_struct_codec!(Payment {
-    reference,
-    payer,
-    payee,
-    amount
-});
-
 impl Payment {
+    /// Returns a payment without options.
+    pub fn new(reference: Reference, payer: AccountId, payee: AccountId, amount: u64) -> Self {
+        Self {
+            reference,
+            payer,
+            payee,
+            amount,
+            options: TransferOptions::NONE,
+        }
+    }
+
+    #[must_use]
+    pub fn with_options(self, options: TransferOptions) -> Self {
+        Self { options, ..self }
+    }
+
+    /// Whether both can be attempts of one payment: they differ at most in the deadline and the link.
+    pub fn is_same_payment(&self, other: &Self) -> bool {
+        let options = TransferOptions {
+            deadline_ms: other.options.deadline_ms,
+            is_linked: other.options.is_linked,
+            ..self.options
+        };
+        self.with_options(options) == *other
+    }
+
     /// Whether the reference has UUID version 8 and the [`DERIVED_REFERENCE_MARKER`].
     pub fn has_derived_reference(&self) -> bool {
         let uuid = self.reference.0;
@@ -92,6 +117,7 @@ impl Payment {
             payer: transfer.payer,
             payee: transfer.payee,
             amount: transfer.amount,
+            options: *transfer.options,
         })
     }
 
@@ -103,8 +129,30 @@ impl Payment {
             payer,
             payee,
             amount,
+            ..
         } = self;
         parse_reference(&format!("\0{reference} {payer} {payee} {amount}"))
+    }
+}
+
+/// The encoding of release 0.4.0, without the options. That of a [`PaymentReceipt`] has them.
+impl Encode for Payment {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.reference.encode(output);
+        self.payer.encode(output);
+        self.payee.encode(output);
+        self.amount.encode(output);
+    }
+}
+
+impl Decode for Payment {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self::new(
+            reader.read()?,
+            reader.read()?,
+            reader.read()?,
+            reader.read()?,
+        ))
     }
 }
 
@@ -115,7 +163,7 @@ impl From<Payment> for Transfer {
             payee: payment.payee,
             amount: payment.amount,
             reference: Some(payment.reference),
-            options: Default::default(),
+            options: payment.options.into(),
         }
     }
 }
@@ -235,22 +283,33 @@ impl Encode for PaymentReceipt {
         self.receipt.cursor.height.encode(output);
         self.receipt.cursor.index.encode(output);
         self.receipt.timestamp_ms.encode(output);
+        if self.payment.options != TransferOptions::NONE {
+            output.push(OPTIONS_MARKER);
+            self.payment.options.encode(output);
+        }
         self.receipt.outcome.encode(output);
     }
 }
 
 impl Decode for PaymentReceipt {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let mut payment: Payment = reader.read()?;
+        let (batch_key, index) = (reader.read()?, reader.read()?);
+        let cursor = Cursor {
+            height: reader.read()?,
+            index: reader.read()?,
+        };
+        let timestamp_ms = reader.read()?;
+        if reader.skip_marker(OPTIONS_MARKER) {
+            payment.options = reader.read()?;
+        }
         Ok(Self {
-            payment: reader.read()?,
+            payment,
             receipt: TransferReceipt {
-                batch_key: reader.read()?,
-                index: reader.read()?,
-                cursor: Cursor {
-                    height: reader.read()?,
-                    index: reader.read()?,
-                },
-                timestamp_ms: reader.read()?,
+                batch_key,
+                index,
+                cursor,
+                timestamp_ms,
                 outcome: reader.read()?,
             },
             is_repeated: true,

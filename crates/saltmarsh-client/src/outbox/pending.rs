@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use saltmarsh_types::Reference;
 use tokio::sync::{mpsc, oneshot};
@@ -36,6 +37,39 @@ struct Turns {
     payment: Payment,
     /// They wait for the running call.
     successors: Vec<Call>,
+    /// Dropping these wakes the linked groups that wait for the reference.
+    waiting_groups: Vec<oneshot::Sender<()>>,
+}
+
+impl Turns {
+    fn new(payment: Payment) -> Self {
+        Self {
+            payment,
+            successors: Vec::new(),
+            waiting_groups: Vec::new(),
+        }
+    }
+
+    fn check_content(&self, payment: &Payment) -> Result<(), OutboxError> {
+        match self.payment.is_same_payment(payment) {
+            true => Ok(()),
+            false => Err(OutboxError::Conflict {
+                existing: self.payment.into(),
+                receipt: None,
+            }),
+        }
+    }
+}
+
+fn check_placeholder(reference: Reference) -> Result<(), OutboxError> {
+    match reference.0.is_nil() || reference.0.is_max() {
+        true => Err(OutboxError::NilReference),
+        false => Ok(()),
+    }
+}
+
+async fn receive_result(receiver: oneshot::Receiver<PaymentResult>) -> PaymentResult {
+    receiver.await.unwrap_or(Err(OutboxError::Closed))
 }
 
 /// Invariant: a reference is in at most one group or batch job.
@@ -47,10 +81,10 @@ pub(super) struct PendingSet {
 
 /// Returns the answer to a call with `payment` whose reference has `result`.
 pub(super) fn compare_content(payment: Payment, result: PaymentReceipt) -> PaymentResult {
-    match result.payment == payment {
+    match result.payment.is_same_payment(&payment) {
         true => Ok(result),
         false => Err(OutboxError::Conflict {
-            existing: result.payment,
+            existing: result.payment.into(),
             receipt: Some(result.receipt),
         }),
     }
@@ -96,12 +130,19 @@ impl PendingSet {
         guard.take_if(|_| self.groups.is_closed());
         for &request in requests {
             let (waiter, receiver) = oneshot::channel();
-            receivers.push(async { receiver.await.unwrap_or(Err(OutboxError::Closed)) });
+            receivers.push(receive_result(receiver));
             let (Some(references), payment) = (&mut *guard, request.payment) else {
                 continue;
             };
-            if payment.reference.0.is_nil() || payment.reference.0.is_max() {
-                let _ = waiter.send(Err(OutboxError::NilReference));
+            let check = match payment.options.is_linked {
+                // It would join the payment of another caller.
+                true => Err(OutboxError::InvalidGroup(
+                    "only send_linked_payments can send a linked payment",
+                )),
+                false => check_placeholder(payment.reference),
+            };
+            if let Err(error) = check {
+                let _ = waiter.send(Err(error));
                 continue;
             }
             let call = Call {
@@ -111,26 +152,64 @@ impl PendingSet {
             };
             match references.entry(payment.reference) {
                 Entry::Vacant(entry) => {
-                    entry.insert(Turns {
-                        payment,
-                        successors: Vec::new(),
-                    });
+                    entry.insert(Turns::new(payment));
                     calls.push(call);
                 }
-                Entry::Occupied(entry) if entry.get().payment == payment => {
-                    entry.into_mut().successors.push(call);
-                }
-                Entry::Occupied(entry) => {
-                    let _ = call.waiter.send(Err(OutboxError::Conflict {
-                        existing: entry.get().payment,
-                        receipt: None,
-                    }));
-                }
+                Entry::Occupied(entry) => match entry.get().check_content(&payment) {
+                    Ok(()) => entry.into_mut().successors.push(call),
+                    Err(error) => _ = call.waiter.send(Err(error)),
+                },
             }
         }
         drop(guard);
         self.send_group(calls);
         receivers
+    }
+
+    /// Runs the linked group `requests`, as soon as no other call has one of its distinct references.
+    pub async fn run_linked_requests(
+        &self,
+        requests: &[PaymentRequest],
+    ) -> Result<Vec<PaymentReceipt>, OutboxError> {
+        while let Some(release) = self.claim_references(requests)? {
+            let _ = release.await;
+        }
+        let build_call = |&request| {
+            let (waiter, receiver) = oneshot::channel();
+            (
+                Call {
+                    request,
+                    batch_tag: None,
+                    waiter,
+                },
+                receive_result(receiver),
+            )
+        };
+        let (calls, results): (_, Vec<_>) = requests.iter().map(build_call).unzip();
+        self.send_group(calls);
+        try_join_all(results).await
+    }
+
+    /// Claims the references of all `requests`, or claims none and returns when to try again.
+    fn claim_references(
+        &self,
+        requests: &[PaymentRequest],
+    ) -> Result<Option<oneshot::Receiver<()>>, OutboxError> {
+        let mut guard = self.references.lock();
+        guard.take_if(|_| self.groups.is_closed());
+        let references = guard.as_mut().ok_or(OutboxError::Closed)?;
+        let payments = requests.iter().map(|request| request.payment);
+        for payment in payments.clone() {
+            check_placeholder(payment.reference)?;
+            if let Some(turns) = references.get_mut(&payment.reference) {
+                turns.check_content(&payment)?;
+                let (sender, receiver) = oneshot::channel();
+                turns.waiting_groups.push(sender);
+                return Ok(Some(receiver));
+            }
+        }
+        references.extend(payments.map(|payment| (payment.reference, Turns::new(payment))));
+        Ok(None)
     }
 
     /// All `calls` have the same tag.

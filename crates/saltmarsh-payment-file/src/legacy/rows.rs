@@ -292,6 +292,7 @@ pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
         payer: transfer.payer,
         payee: transfer.payee,
         amount: transfer.amount,
+        options: Default::default(),
     }
 }
 
@@ -308,6 +309,7 @@ fn parse_manifest_row(record: &StringRecord) -> Option<OldRow> {
             payee: record[1].parse().ok()?,
             amount: record[2].parse().ok()?,
             reference: record[3].parse().ok()?,
+            options: Default::default(),
         },
         claim,
         execution_time_ms: record.get(5)?.parse().ok()?,

@@ -13,6 +13,7 @@ fn build_registration(run_number: u32, digest: &Digest, height: u64) -> PaymentR
         payer: AccountId(0),
         payee: AccountId(0),
         amount: 0,
+        options: Default::default(),
     };
     let tag = compute_digest_tag(get_run_tag(payment.reference), digest);
     build_receipt(payment, tag, height, Outcome::Settled)

@@ -13,6 +13,7 @@ fn build_payment(amount: u64) -> Payment {
         payer: AccountId(0),
         payee: AccountId(700),
         amount,
+        options: Default::default(),
     }
 }
 

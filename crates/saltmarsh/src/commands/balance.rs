@@ -1,7 +1,7 @@
 //! `saltmarsh balance`: an account at the finalized height.
 
 use anyhow::Result;
-use saltmarsh_types::AccountId;
+use saltmarsh_types::{AccountId, AccountRestrictions};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_amount, print_field};
@@ -30,6 +30,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ),
         )?;
         print_field("owner", format!("participant {}", account.owner))?;
+        let restrictions = AccountRestrictions {
+            status: account.status,
+            is_frozen: account.is_frozen,
+        };
+        if restrictions != AccountRestrictions::default() {
+            print_field("status", restrictions)?;
+        }
         print_field("finalized height", account.finalized_height)
     })
 }

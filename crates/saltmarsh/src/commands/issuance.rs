@@ -26,5 +26,8 @@ pub async fn run_command(arguments: Arguments, direction: Direction) -> Result<E
         Direction::Issue => (AccountId::ISSUANCE, arguments.account),
         Direction::Redeem => (arguments.account, AccountId::ISSUANCE),
     };
-    arguments.payment.send_transfer(payer, payee, None).await
+    arguments
+        .payment
+        .send_transfer(payer, payee, None, &Default::default())
+        .await
 }

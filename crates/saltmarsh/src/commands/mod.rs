@@ -1,5 +1,6 @@
 //! The commands. Each module has `Arguments` and `run_command`.
 
+mod account;
 mod accounts;
 mod audit;
 mod authority;
@@ -25,6 +26,7 @@ mod status;
 mod supply;
 mod transfer;
 mod transfer_file;
+mod transfer_options;
 mod validator;
 mod verify;
 
@@ -76,6 +78,8 @@ pub enum Command {
     Key(key::Arguments),
     /// Show, register, suspend or resume a participant, or change its keys
     Participant(participant::Arguments),
+    /// Close, open, freeze or unfreeze an account (protocol version 5)
+    Account(account::Arguments),
     /// Open accounts for a participant (authority only)
     OpenAccounts(accounts::Arguments),
     /// Create funds in an account (authority only)
@@ -116,6 +120,7 @@ impl Command {
             Self::Export(arguments) => run_async(export::run_command(arguments)),
             Self::Key(arguments) => key::run_command(arguments).map(Termination::report),
             Self::Participant(arguments) => run_async(participant::run_command(arguments)),
+            Self::Account(arguments) => run_async(account::run_command(arguments)),
             Self::OpenAccounts(arguments) => run_async(accounts::run_command(arguments)),
             Self::Audit(arguments) => audit::run_command(arguments).map(Termination::report),
             Self::Validator(arguments) => {

@@ -12,11 +12,13 @@ use saltmarsh_payment_file::input::{
     PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference,
 };
 use saltmarsh_types::{
-    AccountId, BatchContent, BatchId, BatchKey, FileKind, Height, Outcome, Reference, Transfer,
+    AccountId, BatchContent, BatchId, BatchKey, Digest, FileKind, Height, Outcome, Reference,
+    Transfer,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::transfer_file::{FileArguments, FileCommand, SharedOptions};
+use super::transfer_options::OptionArguments;
 use crate::connection::ConnectionArguments;
 use crate::exit;
 use crate::output::{
@@ -28,6 +30,7 @@ use crate::parsers::parse_amount;
 #[derive(clap::Args)]
 #[command(
     mut_arg("amount", |amount| amount.required(false).required_unless_present("file")),
+    mut_arg("file", |file| file.conflicts_with_all(OptionArguments::IDS)),
     override_usage = "saltmarsh transfer [OPTIONS] --from <ACCOUNT> --to <ACCOUNT> --amount <MINOR_UNITS>\n       saltmarsh transfer [OPTIONS] --file <FILE> --run-id <ID> --expect-total <AMOUNT>"
 )]
 pub struct Arguments {
@@ -54,6 +57,8 @@ pub struct Arguments {
     payment: PaymentArguments,
     #[command(flatten)]
     payment_file: FileArguments,
+    #[command(flatten)]
+    options: OptionArguments,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
@@ -63,6 +68,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         payee_institution,
         payment,
         payment_file,
+        options,
     } = arguments;
     if let Some(path) = &payment_file.file {
         let command = FileCommand {
@@ -79,7 +85,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     }
     let (payer, payee) = from.zip(to).context("--from and --to are required")?;
     payment
-        .send_transfer(payer, payee, payee_institution.as_deref())
+        .send_transfer(payer, payee, payee_institution.as_deref(), &options)
         .await
 }
 
@@ -179,12 +185,20 @@ pub struct PaymentArguments {
     connection: ConnectionArguments,
 }
 
+/// The final result of a transfer and of those that are linked to it.
+struct GroupResult {
+    results: Vec<(Transfer, TransferReceipt)>,
+    is_repeated: bool,
+    message_salt: Option<Digest>,
+}
+
 impl PaymentArguments {
     pub async fn send_transfer(
         self,
         payer: AccountId,
         payee: AccountId,
         payee_institution: Option<&str>,
+        options: &OptionArguments,
     ) -> Result<ExitCode> {
         if let Some(path) = &self.proof {
             check_binary_output(path, FileKind::Proof)?;
@@ -195,48 +209,53 @@ impl PaymentArguments {
             confirmation.await.map_err(SubmitError::NotSent)?;
         }
         let transfer = Transfer {
-            payer,
-            payee,
-            amount: self.amount.context("--amount is required")?,
             reference: self.reference,
-            options: Default::default(),
+            ..Transfer::new(payer, payee, self.amount.context("--amount is required")?)
         };
         let started_at = Instant::now();
-        let Some(payment) = Payment::from_transfer(transfer.clone()) else {
+        let (group, message_salt) = options.build_group(participant.client(), transfer).await?;
+        let report_results = async |results: Vec<_>, is_repeated| {
+            let result = GroupResult {
+                results,
+                is_repeated,
+                message_salt,
+            };
+            self.report_result(&participant, result, started_at).await
+        };
+        let payments = group.iter().cloned().map(Payment::from_transfer);
+        let Some(payments) = payments.collect::<Option<Vec<_>>>() else {
             ensure!(
                 !self.retry_rejected,
                 "--retry-rejected requires --reference; without one, each command is a new transfer"
             );
-            let receipt = self.submit_transfer(&participant, transfer.clone()).await?;
-            return self
-                .report_result(&participant, transfer, receipt, false, started_at)
-                .await;
+            let results = self.submit_group(&participant, group, options).await?;
+            return report_results(results, false).await;
         };
-        check_reference(payment.reference)?;
+        let references = Vec::from_iter(payments.iter().map(|payment| payment.reference));
+        references.iter().copied().try_for_each(check_reference)?;
         let outbox = self.outbox.open_outbox(&participant).await?;
         if let Some(batch_id) = self.batch_id {
-            check_earlier_attempt(&participant, &outbox, batch_id, payment.reference).await?;
+            check_earlier_attempt(&participant, &outbox, batch_id, references[0]).await?;
         }
-        let request = PaymentRequest {
-            payment,
-            rejected_batch_id: match self.retry_rejected {
-                true => outbox.find_payments(&[payment.reference]).await?[0]
-                    .map(|found| found.batch_id()),
-                false => None,
-            },
-            allow_duplicate: self.allow_duplicate,
+        let rejections = match self.retry_rejected {
+            true => outbox.find_payments(&references).await?,
+            false => vec![None; references.len()],
         };
+        let requests = payments
+            .into_iter()
+            .zip(rejections)
+            .map(|(payment, found)| PaymentRequest {
+                payment,
+                rejected_batch_id: found.map(|found| found.batch_id()),
+                allow_duplicate: self.allow_duplicate,
+            });
         print_diagnostic!("Submitting; to retry safely, repeat this command");
-        let result = match outbox.send_payment(request).await {
+        let result = match outbox.send_linked_payments(requests).await {
             Ok(paid) => {
-                self.report_result(
-                    &participant,
-                    transfer,
-                    paid.receipt,
-                    paid.is_repeated,
-                    started_at,
-                )
-                .await
+                let results = paid
+                    .iter()
+                    .map(|found| (found.payment.into(), found.receipt));
+                report_results(results.collect(), paid[0].is_repeated).await
             }
             Err(error) => Err(error.into()),
         };
@@ -249,16 +268,19 @@ impl PaymentArguments {
     async fn report_result(
         &self,
         participant: &Participant,
-        transfer: Transfer,
-        receipt: TransferReceipt,
-        is_repeated: bool,
+        GroupResult {
+            results,
+            is_repeated,
+            message_salt,
+        }: GroupResult,
         started_at: Instant,
     ) -> Result<ExitCode> {
+        let ((transfer, receipt), linked) = results.split_first().expect("a group has a transfer");
         let client = participant.client();
         let latency_ms = started_at.elapsed().as_millis();
         let (outcome, batch_id) = (receipt.outcome, receipt.batch_key.id);
         let is_already_paid = is_repeated && outcome.is_settled();
-        let report = json!({
+        let mut report = json!({
             "outcome": outcome,
             "transfer": TransferJson::from(transfer.clone()),
             "participant": participant.id(),
@@ -270,6 +292,23 @@ impl PaymentArguments {
             "already_rejected": is_repeated && !is_already_paid,
             "latency_ms": latency_ms,
         });
+        if let Some(salt) = message_salt {
+            report["message_salt"] = json!(salt);
+        }
+        if !linked.is_empty() {
+            report["linked"] = Value::from_iter(linked.iter().map(|(transfer, receipt)| {
+                json!({
+                    "outcome": receipt.outcome,
+                    "transfer": TransferJson::from(transfer.clone()),
+                    "batch_id": receipt.batch_key.id,
+                    "index": receipt.index,
+                })
+            }));
+        }
+        let format_transfer = |transfer: &Transfer| {
+            let amount = format_amount(client.genesis(), transfer.amount);
+            format!("{amount} {}", format_route(transfer))
+        };
         let write_outputs = async {
             self.output.print_result(&report, || {
                 print_field("outcome", format_outcome(outcome))?;
@@ -279,27 +318,27 @@ impl PaymentArguments {
                     let text = "this is an earlier attempt; add --retry-rejected to make another";
                     print_field("not sent", text)?;
                 }
-                print_field(
-                    "transfer",
-                    format!(
-                        "{} {}",
-                        format_amount(client.genesis(), transfer.amount),
-                        format_route(&transfer)
-                    ),
-                )?;
+                print_field("transfer", format_transfer(transfer))?;
+                if let Some(salt) = message_salt {
+                    print_field("message salt", salt)?;
+                }
+                for (transfer, receipt) in linked {
+                    let outcome = format_outcome(receipt.outcome);
+                    print_field(
+                        "linked transfer",
+                        format!("{}: {outcome}", format_transfer(transfer)),
+                    )?;
+                }
                 print_field("batch ID", batch_id)?;
                 let time = format_timestamp(receipt.timestamp_ms);
                 print_field("block", format!("{} at {time}", receipt.cursor.height))?;
                 print_field("latency", format!("{latency_ms} ms"))
             })?;
             if let Some(path) = &self.proof {
-                write_proof_output(
-                    path,
-                    &client
-                        .get_proof(&[ClaimRequest::for_transfer(receipt.batch_key, receipt.index)])
-                        .await?
-                        .file,
-                )?;
+                let claims = Vec::from_iter(results.iter().map(|(_, receipt)| {
+                    ClaimRequest::for_transfer(receipt.batch_key, receipt.index)
+                }));
+                write_proof_output(path, &client.get_proof(&claims).await?.file)?;
             }
             anyhow::Ok(())
         };
@@ -316,12 +355,13 @@ impl PaymentArguments {
         })
     }
 
-    /// Sends a transfer without a reference, which only its batch ID identifies.
-    async fn submit_transfer(
+    /// Sends transfers without a reference, which only their batch ID identifies.
+    async fn submit_group(
         &self,
         participant: &Participant,
-        transfer: Transfer,
-    ) -> Result<TransferReceipt> {
+        group: Vec<Transfer>,
+        options: &OptionArguments,
+    ) -> Result<Vec<(Transfer, TransferReceipt)>> {
         let client = participant.client();
         let generate_id = async {
             // The printed ID is the only one, so it must not have the time before an outage.
@@ -332,9 +372,20 @@ impl PaymentArguments {
             Some(batch_id) => batch_id,
             None => generate_id.await.map_err(SubmitError::NotSent)?,
         };
-        let content = BatchContent::Transfers(vec![transfer]);
+        let content = BatchContent::Transfers(group.clone());
         let batch = participant.sign_in_background(batch_id, content).await?;
-        print_diagnostic!("Submitting; to retry safely, add --batch-id {batch_id}");
+        // Only equal content repeats a batch.
+        let deadline_ms = group[0]
+            .options
+            .deadline_ms
+            .filter(|_| options.has_relative_deadline());
+        let replacement = deadline_ms.map_or(String::new(), |time_ms| {
+            format!(
+                " and replace --deadline-in-s with --deadline {}",
+                format_timestamp(time_ms)
+            )
+        });
+        print_diagnostic!("Submitting; to retry safely, add --batch-id {batch_id}{replacement}");
         let execution = client
             .submit_batch(&batch)
             .await
@@ -348,6 +399,8 @@ impl PaymentArguments {
                 }
                 error => error,
             })?;
-        Ok(TransferReceipt::new(batch.key(), &execution, 0))
+        let receipts =
+            (0..group.len()).map(|index| TransferReceipt::new(batch.key(), &execution, index));
+        Ok(group.into_iter().zip(receipts).collect())
     }
 }

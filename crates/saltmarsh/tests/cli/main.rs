@@ -31,3 +31,4 @@ mod streams;
 mod support;
 mod truncated_files;
 mod verify;
+mod version_5;

@@ -22,6 +22,7 @@ fn a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete() {
             payer: saltmarsh_types::AccountId(0),
             payee: saltmarsh_types::AccountId(1),
             amount: 1,
+            options: Default::default(),
         },
         receipt: crate::TransferReceipt {
             batch_key: saltmarsh_types::BatchKey {

@@ -88,6 +88,7 @@ fn read_transfer(row: &Row<'_>, participant: ParticipantId) -> Result<OldTransfe
             payer: AccountId(row.get("payer")?),
             payee: AccountId(row.get("payee")?),
             amount: row.get("amount").map(i64::cast_unsigned)?,
+            options: Default::default(),
         },
     })
 }

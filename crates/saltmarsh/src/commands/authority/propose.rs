@@ -77,6 +77,16 @@ enum Action {
         #[arg(long)]
         participant: ParticipantId,
     },
+    /// Reject payments from and to an account (protocol version 5)
+    Freeze {
+        #[arg(long)]
+        account: AccountId,
+    },
+    /// End the freeze of an account
+    Unfreeze {
+        #[arg(long)]
+        account: AccountId,
+    },
     /// Replace the authority's own keys and threshold
     SetKeys {
         /// The number of approvals that an action needs
@@ -189,6 +199,14 @@ async fn build_action(client: &Client, action: Action) -> Result<ProposedAction>
             public_key: read_public_key(&key.public_key)?,
         },
         Action::Suspend { participant } => OperationJson::SuspendParticipant { participant },
+        Action::Freeze { account } => OperationJson::SetAccountFrozen {
+            account,
+            is_frozen: true,
+        },
+        Action::Unfreeze { account } => OperationJson::SetAccountFrozen {
+            account,
+            is_frozen: false,
+        },
         Action::Resume { participant } => OperationJson::ResumeParticipant {
             participant,
             suspension_height: get_suspension_height(client, participant).await?,

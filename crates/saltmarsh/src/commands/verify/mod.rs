@@ -130,7 +130,7 @@ impl Arguments {
                 .with_context(describe_failure)?;
             let report = EvidenceReport::new(&evidence, signer);
             self.output.print_result(&report, || report.print_text())?;
-            return Ok(self.requirements.find_violation(&[]).is_none());
+            return Ok(self.requirements.check_receipts(&[])?.is_none());
         }
         let proof = anchor
             .verify_proof(&decode_contents(path, contents)?)
@@ -140,7 +140,8 @@ impl Arguments {
             header.is_epoch_boundary() || anchor.get_validator_set(header.epoch.next()).is_ok();
         let report = ProofReport::new(&proof);
         drop(proof);
-        let verdict = Verdict::new(report, &self.requirements, is_retired && self.pin.is_none());
+        let violation = self.requirements.check_receipts(&report.receipts)?;
+        let verdict = Verdict::new(report, violation, is_retired && self.pin.is_none());
         self.output
             .print_result(&verdict, || print_proof(&verdict))?;
         if let Some(warning) = verdict.warning.as_ref().filter(|_| self.output.json) {

@@ -5,7 +5,7 @@ use saltmarsh_api::report::{BalanceReport, ProofReport, ReceiptReport};
 use saltmarsh_types::{Digest, Epoch, Evidence, Validator, ValidatorId, View};
 use serde::Serialize;
 
-use super::requirements::{Requirements, get_payment};
+use super::requirements::get_payment;
 use crate::output::{
     describe_operation, format_outcome, format_route, format_signer, format_timestamp, print_field,
 };
@@ -24,14 +24,14 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub fn new(report: ProofReport, requirements: &Requirements, needs_pin: bool) -> Self {
+    pub fn new(report: ProofReport, unmet_requirement: Option<String>, needs_pin: bool) -> Self {
         let warning = format!(
             "the validators of epoch {} are retired, and no --pin was given. Whoever obtains their old keys can forge such a proof",
             report.epoch
         );
         Self {
             payment_count: report.receipts.iter().filter_map(get_payment).count(),
-            unmet_requirement: requirements.find_violation(&report.receipts),
+            unmet_requirement,
             warning: needs_pin.then_some(warning),
             report,
         }

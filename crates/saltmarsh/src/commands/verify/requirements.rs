@@ -1,9 +1,11 @@
 //! What a valid proof must show for exit code 0. A payment is a settled transfer that moved funds.
 
+use anyhow::Result;
 use saltmarsh_api::report::ReceiptReport;
 use saltmarsh_types::{AccountId, Reference, Transfer};
 
 use crate::commands::transfer::parse_reference_argument;
+use crate::message::{Message, MessageArguments};
 use crate::parsers::parse_amount;
 
 #[derive(clap::Args, Default)]
@@ -27,6 +29,11 @@ pub struct Requirements {
     /// That transfer has this UUID or text reference
     #[arg(long, value_name = "REFERENCE", value_parser = parse_reference_argument)]
     expect_reference: Option<Reference>,
+    /// That transfer returns the payment with this reference
+    #[arg(long, value_name = "REFERENCE", value_parser = parse_reference_argument)]
+    expect_original_reference: Option<Reference>,
+    #[command(flatten)]
+    message: MessageArguments,
 }
 
 pub fn get_payment(receipt: &ReceiptReport) -> Option<Transfer> {
@@ -37,7 +44,15 @@ pub fn get_payment(receipt: &ReceiptReport) -> Option<Transfer> {
 
 impl Requirements {
     /// Returns the requirement that `receipts` violate.
-    pub fn find_violation(&self, receipts: &[ReceiptReport]) -> Option<String> {
+    pub fn check_receipts(&self, receipts: &[ReceiptReport]) -> Result<Option<String>> {
+        Ok(self.find_violation(receipts, self.message.read_message()?.as_ref()))
+    }
+
+    fn find_violation(
+        &self,
+        receipts: &[ReceiptReport],
+        message: Option<&Message>,
+    ) -> Option<String> {
         let mut payments = receipts.iter().filter_map(get_payment);
         let unpaid_count = receipts.len() - payments.clone().count();
         if self.require_settled && receipts.is_empty() {
@@ -55,6 +70,9 @@ impl Requirements {
             self.expect_amount.map(|amount| format!("amount {amount}")),
             self.expect_reference
                 .map(|reference| format!("reference {reference}")),
+            self.expect_original_reference
+                .map(|reference| format!("original_reference {reference}")),
+            message.map(|message| format!("message {}", message.path.display())),
         ]
         .into_iter()
         .flatten()
@@ -75,6 +93,15 @@ impl Requirements {
                     .expect_amount
                     .is_none_or(|amount| amount == transfer.amount)
                 && (self.expect_reference.is_none() || self.expect_reference == transfer.reference)
+                && (self.expect_original_reference.is_none()
+                    || self.expect_original_reference == transfer.options.original_reference)
+                && message.is_none_or(|message| {
+                    transfer.options.message_digest.is_some_and(|actual| {
+                        message
+                            .compute_digest(transfer.reference)
+                            .is_some_and(|(_, digest)| digest == actual)
+                    })
+                })
         };
         (!payments.any(is_expected)).then(|| {
             format!(

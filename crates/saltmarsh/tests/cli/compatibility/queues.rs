@@ -177,6 +177,7 @@ fn exports_a_retry_that_was_queued_after_its_rejection() {
         payer: AccountId(1),
         payee: AccountId(700),
         amount: 100_000_001,
+        options: Default::default(),
     };
     let mut data = Height(height.unwrap()).to_bytes();
     write_list(&mut data, &[payment]);

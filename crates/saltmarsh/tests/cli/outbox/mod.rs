@@ -1,8 +1,10 @@
 //! The outbox against real validators. The feed decides what was paid.
 
+mod deadlines;
 mod failed_statuses;
 mod gaps;
 mod kills;
+mod linked_groups;
 mod old_records;
 pub mod omission;
 mod payments;
@@ -73,6 +75,7 @@ fn build_payment(number: u32) -> Payment {
         payer: AccountId(number % 250),
         payee: AccountId(700),
         amount: u64::from(1 + number % 3),
+        options: Default::default(),
     }
 }
 
@@ -82,6 +85,7 @@ fn format_transfer(number: u32) -> String {
         payer,
         payee,
         amount,
+        ..
     } = build_payment(number);
     format!("transfer --from {payer} --to {payee} --amount {amount} --reference {reference}")
 }

@@ -36,7 +36,7 @@ async fn a_repeated_reference_returns_its_first_result_or_a_conflict() {
         [
             Ok(repeated),
             Err(OutboxError::Conflict {
-                existing,
+                existing: Box::new(existing),
                 receipt: None
             }),
             Err(OutboxError::NilReference)
@@ -52,7 +52,10 @@ async fn a_repeated_reference_returns_its_first_result_or_a_conflict() {
         let receipt = Some(first.receipt);
         assert_eq!(
             outbox.send_payment(changed).await,
-            Err(OutboxError::Conflict { existing, receipt })
+            Err(OutboxError::Conflict {
+                existing: Box::new(existing),
+                receipt
+            })
         );
     }
     assert_paid_once(&network, 1).await;

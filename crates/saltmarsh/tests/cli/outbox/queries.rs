@@ -37,6 +37,7 @@ async fn finds_registrations_and_the_latest_equal_payments_in_memory_and_in_the_
         payer: AccountId(0),
         payee: AccountId(0),
         amount: 0,
+        options: Default::default(),
     };
     let derived = Payment {
         reference: derive_reference(first_tag, 1),

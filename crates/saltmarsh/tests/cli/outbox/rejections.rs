@@ -52,7 +52,7 @@ async fn a_repeated_call_returns_the_rejection_on_any_host_and_with_any_record()
     for outbox in outboxes {
         assert_eq!(outbox.send_payment(rejection.payment).await, Ok(rejection));
         let conflict = OutboxError::Conflict {
-            existing: rejection.payment,
+            existing: Box::new(rejection.payment),
             receipt: Some(rejection.receipt),
         };
         assert_eq!(outbox.send_payment(build_payment(0)).await, Err(conflict));
