@@ -23,6 +23,7 @@ from .models import (
     ISSUANCE_ACCOUNT,
     Account,
     AccountRange,
+    AccountStatus,
     BatchStatus,
     Execution,
     FeedEntry,
@@ -44,7 +45,14 @@ from .models import (
     Transfer,
     ValidatorStatus,
 )
-from .offline import Batch, generate_batch_id, generate_key, verify_proof
+from .offline import (
+    Batch,
+    compute_message_digest,
+    derive_message_salt,
+    generate_batch_id,
+    generate_key,
+    verify_proof,
+)
 from .outbox import Outbox, open_outbox
 from .participant import Participant
 
@@ -53,6 +61,7 @@ __all__ = [
     "ISSUANCE_ACCOUNT",
     "Account",
     "AccountRange",
+    "AccountStatus",
     "Batch",
     "BatchStatus",
     "Client",
@@ -94,6 +103,8 @@ __all__ = [
     "Transfer",
     "UnresolvedError",
     "ValidatorStatus",
+    "compute_message_digest",
+    "derive_message_salt",
     "generate_batch_id",
     "generate_key",
     "open_outbox",

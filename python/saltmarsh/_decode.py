@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Iterable
 from functools import cache, lru_cache, partial
+from inspect import Parameter, signature
 from types import NoneType
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin, get_type_hints
 from uuid import UUID
@@ -20,8 +21,8 @@ def decode_json(model: type[_Model], text: str, **extra_fields: object) -> _Mode
 def _build_decoder(annotation: Any) -> Callable[[list[Any]], Iterable[Any]]:
     """Return a function that converts a whole column of values, which keeps the loops in C."""
     origin, arguments = get_origin(annotation), get_args(annotation)
-    if annotation is int:
-        return partial(map, int)
+    if annotation in (int, bool):
+        return partial(map, annotation)
     if annotation is str or origin is Literal:
         return iter
     if annotation is UUID:
@@ -32,10 +33,27 @@ def _build_decoder(annotation: Any) -> Callable[[list[Any]], Iterable[Any]]:
         return lambda column: [list(decode_items(items)) for items in column]
     if NoneType in arguments:
         return partial(_decode_optional, _build_decoder(arguments[0]))
-    decoders = [(name, _build_decoder(hint)) for name, hint in get_type_hints(annotation).items()]
+    # A missing field has its default, or else the value that None decodes to.
+    parameters = signature(annotation).parameters
+    fields = [
+        (name, _get_default(parameters[name]), _build_decoder(hint))
+        for name, hint in get_type_hints(annotation).items()
+    ]
+    create = annotation
+    if any(parameter.kind is Parameter.KEYWORD_ONLY for parameter in parameters.values()):
+        create = partial(_call_with_keywords, annotation, [name for name, _, _ in fields])
     return lambda rows: map(
-        annotation, *[decode([row.get(name) for row in rows]) for name, decode in decoders]
+        create,
+        *[decode([row.get(name, default) for row in rows]) for name, default, decode in fields],
     )
+
+
+def _call_with_keywords(model: Any, names: list[str], *values: Any) -> Any:
+    return model(**dict(zip(names, values, strict=True)))
+
+
+def _get_default(parameter: Parameter) -> Any:
+    return None if parameter.default is Parameter.empty else parameter.default
 
 
 def _decode_optional(decode: Callable[[list[Any]], Iterable[Any]], column: list[Any]) -> list[Any]:

@@ -134,6 +134,13 @@ class Client:
         """Return a new UUIDv7 that follows the chain's time. Only the first call reads it."""
         return UUID(self._native.generate_batch_id())
 
+    def compute_deadline_ms(self, timeout_s: float) -> int:
+        """Return the `deadline_ms` of a transfer that must execute within `timeout_s`.
+
+        Block time can lag, so only the transfer's result shows whether the deadline has passed.
+        """
+        return self._native.compute_deadline_ms(timeout_s)
+
     def get_account(self, account: int) -> Account:
         return decode_json(Account, self._native.get_account(account))
 
@@ -241,6 +248,7 @@ class Client:
         participant: int | None = None,
         account: int | None = None,
         reference: UUID | str | None = None,
+        original_reference: UUID | str | None = None,
         include_rejected: bool = False,
         confirm_completeness: bool = False,
     ) -> Feed:
@@ -250,4 +258,6 @@ class Client:
         configured or running, it merges those, or with `confirm_completeness` raises an error.
         """
         options = (participant, account, include_rejected, confirm_completeness)
-        return Feed(cursor, self._native.open_feed(options, reference).read_page)
+        return Feed(
+            cursor, self._native.open_feed(options, reference, original_reference).read_page
+        )

@@ -1,6 +1,6 @@
 """Arguments and results. Every amount is an `int` of minor units."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
 from typing import Final, Literal, NamedTuple, Protocol, TypeAlias
 from uuid import UUID
@@ -26,7 +26,14 @@ Outcome: TypeAlias = Literal[
     "guard_required",
     "participant_suspended",
     "suspension_mismatch",
+    "deadline_passed",
+    "payer_blocked",
+    "payee_blocked",
+    "payee_closed",
+    "acceptance_required",
+    "linked_failed",
 ]
+AccountStatus: TypeAlias = Literal["open", "closed", "acceptance_required"]
 
 
 class Signer(Protocol):
@@ -41,12 +48,23 @@ class Signer(Protocol):
 
 
 class Transfer(NamedTuple):
-    """An instruction to move `amount` minor units. The payee sees `reference`."""
+    """An instruction to move `amount` minor units. The payee sees `reference`.
+
+    The fields after `reference` need protocol version 5.
+    """
 
     payer: int
     payee: int
     amount: int
     reference: UUID | str | None = None
+    deadline_ms: int | None = None
+    """The last block time at which it can execute. See `Client.compute_deadline_ms`."""
+    message_digest: str | None = None
+    """The result of `compute_message_digest`."""
+    original_reference: UUID | str | None = None
+    """The reference of the payment that this one returns."""
+    is_linked: bool = False
+    """Whether it settles only together with the next transfer."""
 
 
 class Receipt(NamedTuple):
@@ -103,6 +121,8 @@ class Account:
     owner: int
     balance: int
     finalized_height: int
+    status: AccountStatus = "open"
+    is_frozen: bool = False
 
 
 @dataclass(slots=True)
@@ -170,6 +190,10 @@ class FeedEntry:
     amount: int
     reference: UUID | None
     outcome: Outcome
+    deadline_ms: int | None = field(default=None, kw_only=True)
+    message_digest: str | None = field(default=None, kw_only=True)
+    original_reference: UUID | None = field(default=None, kw_only=True)
+    is_linked: bool = field(default=False, kw_only=True)
 
 
 @dataclass(slots=True)
@@ -219,6 +243,8 @@ class ProvenBalance:
     account: int
     owner: int
     balance: int
+    status: AccountStatus = "open"
+    is_frozen: bool = False
 
 
 @dataclass(slots=True)

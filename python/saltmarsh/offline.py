@@ -29,6 +29,16 @@ class Batch:
         return f"<Batch {self.batch_id} of participant {self.participant}>"
 
 
+def compute_message_digest(message: bytes, salt: bytes) -> str:
+    """Return the `message_digest` that binds `message`. `salt` has 32 bytes, and hides it."""
+    return _native.compute_message_digest(message, salt)
+
+
+def derive_message_salt(reference: UUID | str, message: bytes) -> bytes:
+    """Return the salt that the program uses by default. It does not hide a guessable message."""
+    return _native.derive_message_salt(reference, message)
+
+
 def generate_batch_id() -> UUID:
     """Return a UUIDv7 with the local time. `Client.generate_batch_id` tolerates a wrong clock."""
     return UUID(_native.generate_batch_id())

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from uuid import UUID
 
@@ -77,6 +77,31 @@ class Outbox:
         batch_id = str(rejected_batch_id)
         return await self._start_payment(transfer, batch_id, allow_duplicate, payee_institution)
 
+    async def send_linked_payments(
+        self, transfers: Sequence[Transfer], *, rejected_batch_id: UUID | str | None = None
+    ) -> list[PaymentReceipt]:
+        """Like `send_payment` for 1 to 1,000 transfers that settle together or not at all.
+
+        Each needs its own reference. With `rejected_batch_id`, it is like `retry_payment`.
+        """
+        self._check_usable()
+        if not transfers:
+            raise ValueError("transfers is empty")
+        request_ids = [next(self._request_ids) for _ in transfers]
+        batch_id = None if rejected_batch_id is None else str(rejected_batch_id)
+        self._native.start_linked_payments(request_ids[0], transfers, batch_id)
+        return await asyncio.gather(*map(self._create_future, request_ids))
+
+    def _check_usable(self) -> None:
+        if self._is_closed:
+            raise OutboxError("the outbox is closed", "closed")
+        if asyncio.get_running_loop() is not self._loop:
+            raise RuntimeError("the outbox belongs to another event loop")
+
+    def _create_future(self, request_id: int) -> asyncio.Future[PaymentReceipt]:
+        self._futures[request_id] = self._loop.create_future()
+        return self._futures[request_id]
+
     def _start_payment(
         self,
         transfer: Transfer,
@@ -84,17 +109,13 @@ class Outbox:
         allow_duplicate: bool,
         payee_institution: str | int | None,
     ) -> asyncio.Future[PaymentReceipt]:
-        if self._is_closed:
-            raise OutboxError("the outbox is closed", "closed")
-        if asyncio.get_running_loop() is not self._loop:
-            raise RuntimeError("the outbox belongs to another event loop")
+        self._check_usable()
         request_id = next(self._request_ids)
         institution = None if payee_institution is None else str(payee_institution)
         self._native.start_payment(
             request_id, transfer, rejected_batch_id, allow_duplicate, institution
         )
-        self._futures[request_id] = self._loop.create_future()
-        return self._futures[request_id]
+        return self._create_future(request_id)
 
     async def find_payment(self, reference: UUID | str) -> PaymentReceipt | None:
         """Return the settled payment of `reference`, or else its latest rejection. Pay nothing."""

@@ -7,7 +7,7 @@ from uuid import UUID
 from . import _native
 from .client import Client
 from .errors import IncompleteError, SaltmarshError
-from .models import AUTHORITY, ISSUANCE_ACCOUNT, FilePath, Receipt, Signer, Transfer
+from .models import AUTHORITY, ISSUANCE_ACCOUNT, AccountStatus, FilePath, Receipt, Signer, Transfer
 from .offline import Batch
 
 
@@ -50,6 +50,7 @@ class Participant:
     def send_transfers(self, transfers: Iterable[Transfer]) -> list[Receipt]:
         """Submit `transfers` in batches of 1,000, and return their receipts in the same order.
 
+        No batch splits a linked group.
         Batches execute in any order. If one is not final, raise `IncompleteError`.
         """
         results: list[Receipt | SaltmarshError] = []
@@ -115,3 +116,11 @@ class Participant:
     def resume_participant(self, participant: int, suspension_height: int) -> None:
         """End the suspension at `suspension_height`, unless a later one exists. Authority only."""
         self._native.resume_participant(participant, suspension_height)
+
+    def set_account_status(self, account: int, status: AccountStatus) -> None:
+        """Set which payments `account` receives. Only its owner may do this."""
+        self._native.set_account_status(account, status)
+
+    def set_account_frozen(self, account: int, *, is_frozen: bool) -> None:
+        """Freeze or unfreeze `account`. Only the authority may do this."""
+        self._native.set_account_frozen(account, is_frozen)

@@ -111,6 +111,13 @@ impl Client {
             .map(|id| id.to_string())
     }
 
+    fn compute_deadline_ms(&self, py: Python<'_>, timeout_s: f64) -> PyResult<u64> {
+        let timeout = Duration::try_from_secs_f64(timeout_s)
+            .map_err(|cause| build_value_error("timeout_s", cause))?;
+        self.executor
+            .block_on(py, self.inner.compute_deadline_ms(timeout))
+    }
+
     fn get_account(&self, py: Python<'_>, account: u32) -> PyResult<String> {
         self.executor
             .block_on(py, self.inner.get_account(AccountId(account)))
@@ -252,6 +259,7 @@ impl Client {
         &self,
         filter: (Option<u32>, Option<u32>, bool, bool),
         reference: Option<&Bound<'_, PyAny>>,
+        original_reference: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Feed> {
         let (participant, account, include_rejected, confirm_completeness) = filter;
         let options = FeedOptions {
@@ -259,6 +267,9 @@ impl Client {
             account: account.map(AccountId),
             reference: reference
                 .map(|value| extract_reference(value, "reference"))
+                .transpose()?,
+            original_reference: original_reference
+                .map(|value| extract_reference(value, "original_reference"))
                 .transpose()?,
             include_rejected,
             confirm_completeness,

@@ -8,7 +8,9 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyString};
 use saltmarsh_client::outbox::Payment;
 use saltmarsh_client::types::Decode;
-use saltmarsh_client::{AccountId, Batch, PublicKey, Reference, Transfer, keys, parse_reference};
+use saltmarsh_client::{
+    AccountId, Batch, PublicKey, Reference, Transfer, TransferOptions, keys, parse_reference,
+};
 
 pub fn format_json(value: impl serde::Serialize) -> String {
     serde_json::to_string(&value).expect("API types are serializable")
@@ -55,21 +57,10 @@ pub fn extract_transfers(transfers: &Bound<'_, PyAny>) -> PyResult<Vec<Transfer>
 
 /// Converts a `saltmarsh.Transfer` whose reference is a UUID or any text.
 pub fn extract_payment(transfer: &Bound<'_, PyAny>) -> PyResult<Payment> {
-    let (
-        Transfer {
-            payer,
-            payee,
-            amount,
-            ..
-        },
-        reference,
-    ) = split_transfer(transfer, format_args!("transfer"))?;
-    Ok(Payment {
-        reference: extract_reference(&reference, "transfer.reference")?,
-        payer,
-        payee,
-        amount,
-    })
+    let (transfer, reference) = split_transfer(transfer, format_args!("transfer"))?;
+    let reference = extract_reference(&reference, "transfer.reference")?;
+    let payment = Payment::new(reference, transfer.payer, transfer.payee, transfer.amount);
+    Ok(payment.with_options(*transfer.options))
 }
 
 pub fn extract_reference(value: &Bound<'_, PyAny>, name: &str) -> PyResult<Reference> {
@@ -92,17 +83,48 @@ fn split_transfer<'py>(
     item: &Bound<'py, PyAny>,
     name: Arguments<'_>,
 ) -> PyResult<(Transfer, Bound<'py, PyAny>)> {
-    let (payer, payee, amount, reference) = item
-        .extract()
-        .map_err(|_| PyTypeError::new_err(format!("{name} is not a Transfer")))?;
+    let build_error = |_| PyTypeError::new_err(format!("{name} is not a Transfer"));
+    // A plain tuple can omit the options.
+    let ((payer, payee, amount, reference), options) = if item.len().map_err(build_error)? == 4 {
+        (item.extract().map_err(build_error)?, TransferOptions::NONE)
+    } else {
+        let (payer, payee, amount, reference, deadline, digest, original, is_linked) =
+            item.extract().map_err(build_error)?;
+        let options = extract_options([&deadline, &digest, &original, &is_linked], name)?;
+        ((payer, payee, amount, reference), options)
+    };
     let transfer = Transfer {
         payer: AccountId(extract_integer(&payer, name, "payer", u32::MAX.into())? as u32),
         payee: AccountId(extract_integer(&payee, name, "payee", u32::MAX.into())? as u32),
         amount: extract_integer(&amount, name, "amount (minor units)", u64::MAX)?,
         reference: None,
-        options: Default::default(),
+        options: options.into(),
     };
     Ok((transfer, reference))
+}
+
+fn extract_options(
+    [deadline_ms, message_digest, original_reference, is_linked]: [&Bound<'_, PyAny>; 4],
+    name: Arguments<'_>,
+) -> PyResult<TransferOptions> {
+    let mut options = TransferOptions::NONE;
+    if !deadline_ms.is_none() {
+        options.deadline_ms = Some(extract_integer(deadline_ms, name, "deadline_ms", u64::MAX)?);
+    }
+    if !message_digest.is_none() {
+        let name = format!("{name}.message_digest");
+        options.message_digest = Some(parse_argument(&name, &message_digest.to_string())?);
+    }
+    if !original_reference.is_none() {
+        let name = format!("{name}.original_reference");
+        options.original_reference = Some(extract_reference(original_reference, &name)?);
+    }
+    options.is_linked = is_linked.extract().map_err(|_| {
+        PyTypeError::new_err(format!(
+            "{name}.is_linked must be a bool, not {is_linked:?}"
+        ))
+    })?;
+    Ok(options)
 }
 
 fn extract_integer(

@@ -82,7 +82,9 @@ impl IntoException for OutboxError {
                 ("UnresolvedError", "unresolved", Some(key))
             }
             Self::Submit(cause) => return cause.into_exception(),
-            Self::NilReference => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
+            Self::NilReference | Self::InvalidGroup(_) => {
+                return pyo3::exceptions::PyValueError::new_err(self.to_string());
+            }
             Self::Conflict { receipt, .. } => (
                 "ReferenceConflictError",
                 "reference_conflict",
@@ -104,6 +106,12 @@ impl IntoException for OutboxError {
             Self::FutureHeight { .. } => ("OutboxError", "future_height", None),
             Self::UncertainResult { .. } => ("OutboxError", "uncertain_result", None),
             Self::ProtocolTooOld => ("OutboxError", "protocol_too_old", None),
+            Self::OptionsUnsupported => ("OutboxError", "protocol_too_old", None),
+            Self::GroupConflict { ref existing } => (
+                "ReferenceConflictError",
+                "reference_conflict",
+                Some(existing.receipt.batch_key),
+            ),
             Self::OutdatedBatches { .. } => ("OutboxError", "outdated_batches", None),
             Self::Aborted(_) => ("OutboxError", "aborted", None),
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),

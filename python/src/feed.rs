@@ -133,6 +133,14 @@ fn create_entries<'py>(
             object.setattr(intern!(py, "amount"), entry.amount)?;
             object.setattr(intern!(py, "reference"), reference.transpose()?)?;
             object.setattr(intern!(py, "outcome"), outcome)?;
+            let digest = entry.message_digest.map(|digest| digest.to_string());
+            let original = entry
+                .original_reference
+                .map(|reference| create_uuid(reference.0.as_bytes()));
+            object.setattr(intern!(py, "deadline_ms"), entry.deadline_ms)?;
+            object.setattr(intern!(py, "message_digest"), digest)?;
+            object.setattr(intern!(py, "original_reference"), original.transpose()?)?;
+            object.setattr(intern!(py, "is_linked"), entry.is_linked)?;
             objects.push(object);
         }
     }

@@ -22,7 +22,8 @@ mod _native {
     use crate::keys::Key;
     #[pymodule_export]
     use crate::offline::{
-        describe_batch, generate_batch_id, generate_key, list_transfers, verify_proof,
+        compute_message_digest, derive_message_salt, describe_batch, generate_batch_id,
+        generate_key, list_transfers, verify_proof,
     };
     #[pymodule_export]
     use crate::outbox::Outbox;

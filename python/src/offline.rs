@@ -10,15 +10,33 @@ use saltmarsh_client::api::files::read_trust_anchor;
 use saltmarsh_client::api::report::ProofReport;
 use saltmarsh_client::keys::write_key_file;
 use saltmarsh_client::types::{
-    Decode, Genesis, Proof, RestartHistory, TransitionChain, TrustAnchor, json,
+    Decode, Digest, Genesis, Proof, RestartHistory, TransitionChain, TrustAnchor, json,
 };
 
-use crate::convert::{build_value_error, decode_batch, format_json, parse_argument};
+use crate::convert::{
+    build_value_error, decode_batch, extract_reference, format_json, parse_argument,
+};
 use crate::error::{build_config_error, build_proof_error};
 
 #[pyfunction]
 pub fn generate_batch_id() -> String {
     saltmarsh_client::generate_batch_id().to_string()
+}
+
+#[pyfunction]
+pub fn compute_message_digest(message: &[u8], salt: &[u8]) -> PyResult<String> {
+    let salt = salt
+        .try_into()
+        .map_err(|_| build_value_error("salt", "expected 32 bytes"))?;
+    Ok(saltmarsh_client::compute_message_digest(&Digest(salt), message).to_string())
+}
+
+#[pyfunction]
+pub fn derive_message_salt(reference: &Bound<'_, PyAny>, message: &[u8]) -> PyResult<Vec<u8>> {
+    let reference = extract_reference(reference, "reference")?;
+    Ok(saltmarsh_client::derive_message_salt(reference, message)
+        .0
+        .into())
 }
 
 /// Returns the JSON of the batch's transfers.

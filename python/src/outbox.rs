@@ -42,7 +42,20 @@ fn build_receipt_factory<'py>(
     Ok(move |paid: PaymentReceipt| {
         let (payment, receipt) = (paid.payment, paid.receipt);
         let reference = create_uuid(payment.reference.0.as_bytes())?;
-        let transfer_fields = (payment.payer.0, payment.payee.0, payment.amount, reference);
+        let options = payment.options;
+        let original = options
+            .original_reference
+            .map(|reference| create_uuid(reference.0.as_bytes()));
+        let transfer_fields = (
+            payment.payer.0,
+            payment.payee.0,
+            payment.amount,
+            reference,
+            options.deadline_ms,
+            options.message_digest.map(|digest| digest.to_string()),
+            original.transpose()?,
+            options.is_linked,
+        );
         let receipt_fields = (
             receipt.outcome.to_string(),
             receipt.batch_key.participant.0,
@@ -54,6 +67,20 @@ fn build_receipt_factory<'py>(
         let transfer = create_tuple.call1((&transfer_class, transfer_fields))?;
         let receipt = create_tuple.call1((&receipt_class, receipt_fields))?;
         create_tuple.call1((&result_class, (transfer, receipt, paid.is_repeated)))
+    })
+}
+
+fn build_request(
+    transfer: &Bound<'_, PyAny>,
+    rejected_batch_id: Option<&str>,
+    allow_duplicate: bool,
+) -> PyResult<PaymentRequest> {
+    Ok(PaymentRequest {
+        payment: extract_payment(transfer)?,
+        rejected_batch_id: rejected_batch_id
+            .map(|text| parse_argument("rejected_batch_id", text))
+            .transpose()?,
+        allow_duplicate,
     })
 }
 
@@ -132,13 +159,7 @@ impl Outbox {
         allow_duplicate: bool,
         payee_institution: Option<String>,
     ) -> PyResult<()> {
-        let request = PaymentRequest {
-            payment: extract_payment(transfer)?,
-            rejected_batch_id: rejected_batch_id
-                .map(|text| parse_argument("rejected_batch_id", text))
-                .transpose()?,
-            allow_duplicate,
-        };
+        let request = build_request(transfer, rejected_batch_id, allow_duplicate)?;
         let (outbox, queue) = (self.inner.clone(), self.queue.clone());
         self.executor.get_runtime()?.spawn(async move {
             let result = match payee_institution {
@@ -146,6 +167,29 @@ impl Outbox {
                 None => outbox.send_payment(request).await,
             };
             queue.push_result(request_id, result);
+        });
+        Ok(())
+    }
+
+    /// The results have consecutive request IDs.
+    fn start_linked_payments(
+        &self,
+        first_request_id: u64,
+        transfers: Vec<Bound<'_, PyAny>>,
+        rejected_batch_id: Option<&str>,
+    ) -> PyResult<()> {
+        let build = |transfer| build_request(transfer, rejected_batch_id, false);
+        let requests = transfers.iter().map(build).collect::<PyResult<Vec<_>>>()?;
+        let (outbox, queue) = (self.inner.clone(), self.queue.clone());
+        self.executor.get_runtime()?.spawn(async move {
+            let request_count = requests.len();
+            let results = match outbox.send_linked_payments(requests).await {
+                Ok(receipts) => receipts.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error); request_count],
+            };
+            for (request_id, result) in (first_request_id..).zip(results) {
+                queue.push_result(request_id, result);
+            }
         });
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use saltmarsh_client::api::files::ClientFile;
-use saltmarsh_client::{Height, Outcome, ParticipantId, SubmitError, TransferReceipt};
+use saltmarsh_client::{AccountId, Height, Outcome, ParticipantId, SubmitError, TransferReceipt};
 
 use crate::client::Client;
 use crate::convert::{extract_transfers, parse_argument, parse_public_key};
@@ -150,6 +150,18 @@ impl Participant {
         self.executor
             .block_on(py, self.inner.set_offline_key(participant, &public_key))
             .map(drop)
+    }
+
+    fn set_account_status(&self, py: Python<'_>, account: u32, status: &str) -> PyResult<()> {
+        let operation = self
+            .inner
+            .set_account_status(AccountId(account), parse_argument("status", status)?);
+        self.executor.block_on(py, operation).map(drop)
+    }
+
+    fn set_account_frozen(&self, py: Python<'_>, account: u32, is_frozen: bool) -> PyResult<()> {
+        let operation = self.inner.set_account_frozen(AccountId(account), is_frozen);
+        self.executor.block_on(py, operation).map(drop)
     }
 
     fn suspend_participant(&self, py: Python<'_>, participant: u32) -> PyResult<u64> {
