@@ -399,7 +399,8 @@ def compute_root(
 # Section 4: genesis and validator sets
 
 MAX_VALIDATOR_COUNT = 1000
-MAX_RECEIPT_COUNT = 4000
+MAX_TRANSFER_COUNT = 4000  # of a batch
+MAX_RECEIPT_COUNT = 32_000  # of a block
 
 
 @dataclass(frozen=True)
@@ -439,6 +440,8 @@ PARAMETERS = {
     "max_accounts": (25_000_000, 0, 2**28),
 }
 VERSION_1_PARAMETERS = list(PARAMETERS)[:5]
+# This parameter follows the others unless it has its default, which is `MAX_TRANSFER_COUNT`.
+BLOCK_LIMIT = "max_block_transfers"
 
 
 @dataclass(frozen=True)
@@ -457,10 +460,13 @@ def read_parameters(reader: Reader, names: Iterable[str]) -> dict[str, int]:
     return values
 
 
-def read_protocol(reader: Reader) -> Protocol:
+def read_protocol(reader: Reader, *, has_block_limit: bool) -> Protocol:
     start = reader.offset
-    version = reader.read_bounded(2, "protocol version", 2, 2**16 - 1)
+    version = reader.read_bounded(2, "protocol version", 5 if has_block_limit else 2, 2**16 - 1)
     parameters = read_parameters(reader, PARAMETERS)
+    if has_block_limit:
+        limit = reader.read_bounded(8, BLOCK_LIMIT, MAX_TRANSFER_COUNT + 1, MAX_RECEIPT_COUNT)
+        parameters[BLOCK_LIMIT] = limit
     return Protocol(reader.get_bytes_since(start), version, parameters)
 
 
@@ -483,9 +489,9 @@ class ValidatorSet:
 def decode_validator_set(encoded: bytes) -> ValidatorSet:
     """Decode a `ValidatorSet` and require that it is valid."""
     reader = Reader(encoded)
-    version = reader.read_version(2)
+    version = reader.read_version(3)
     network_id, epoch = reader.read_digest(), reader.read_integer(8)
-    protocol = Protocol() if version == 1 else read_protocol(reader)
+    protocol = Protocol() if version == 1 else read_protocol(reader, has_block_limit=version == 3)
     scheme, revision, next_id = reader.read_scheme(), reader.read_integer(4), reader.read_integer(4)
     members = reader.read_list(read_validator, MAX_VALIDATOR_COUNT)
     reader.require_end()
@@ -518,7 +524,8 @@ def build_validator_set(
     keys = {key for member in members for key in member.keys}
     require(len(keys) == 3 * len(members), f"set {epoch} has a duplicate key")
     digest = hash_parts(
-        b"SM1:VSET\1" if protocol.version == 1 else b"SM1:VSET\2",
+        b"SM1:VSET",
+        bytes([1 if protocol.version == 1 else 3 if BLOCK_LIMIT in protocol.parameters else 2]),
         network_id,
         struct.pack(">Q", epoch),
         protocol.encoded,
@@ -548,7 +555,7 @@ def read_authority(reader: Reader) -> JsonObject:
 def read_genesis(reader: Reader) -> ValidatorSet:
     """Decode a `Genesis`, require that it is valid, and return the set of epoch 0."""
     start = reader.offset
-    version = reader.read_version(2)
+    version = reader.read_version(3)
     reader.read_string()  # network_name
     reader.read_bounded(8, "timestamp_ms", 0, 2**48 - 1)
     reader.read_string()  # currency
@@ -556,7 +563,7 @@ def read_genesis(reader: Reader) -> ValidatorSet:
     if version == 1:
         protocol = Protocol(parameters=read_parameters(reader, VERSION_1_PARAMETERS))
     else:
-        protocol = read_protocol(reader)
+        protocol = read_protocol(reader, has_block_limit=version == 3)
     require(
         len(read_authority(reader)["keys"]) == 1 or protocol.version >= 3,
         "an authority of several keys needs protocol version 3",
@@ -593,13 +600,19 @@ VALIDATOR_SCHEMA = {
 INTEGER_SIZES = {"u8": 1, "u16": 2, "u32": 4, "u64": 8}
 
 
-def build_validator_set_schema(*, is_version_1: bool) -> JsonObject:
-    protocol = {"version": "u16", "parameters": dict.fromkeys(PARAMETERS, "u64")}
+def build_parameters_schema(version: object) -> JsonObject:
+    """Return the schema of the parameters in a genesis or validator set of that format version."""
+    names = VERSION_1_PARAMETERS if version == 1 else list(PARAMETERS)
+    return dict.fromkeys([*names, BLOCK_LIMIT] if version == 3 else names, "u64")
+
+
+def build_validator_set_schema(version: object) -> JsonObject:
+    protocol = {"version": "u16", "parameters": build_parameters_schema(version)}
     return {
         "version": "u8",
         "network_id": "digest",
         "epoch": "u64",
-        **({} if is_version_1 else {"protocol": protocol}),
+        **({} if version == 1 else {"protocol": protocol}),
         "scheme": "scheme",
         "membership_revision": "u32",
         "next_validator_id": "u32",
@@ -607,15 +620,15 @@ def build_validator_set_schema(*, is_version_1: bool) -> JsonObject:
     }
 
 
-def build_genesis_schema(*, is_version_1: bool, has_key_list: bool) -> JsonObject:
+def build_genesis_schema(version: object, *, has_key_list: bool) -> JsonObject:
     return {
         "version": "u8",
         "network_name": "string",
         "timestamp_ms": "u64",
         "currency": "string",
         "currency_scale": "u8",
-        **({} if is_version_1 else {"protocol_version": "u16"}),
-        "parameters": dict.fromkeys(VERSION_1_PARAMETERS if is_version_1 else PARAMETERS, "u64"),
+        **({} if version == 1 else {"protocol_version": "u16"}),
+        "parameters": build_parameters_schema(version),
         **({"authority": "authority"} if has_key_list else {"authority_key": "public_key"}),
         "scheme": "scheme",
         "validators": [VALIDATOR_SCHEMA],
@@ -707,8 +720,10 @@ def check_stated_digest(stated: object, computed: bytes, name: str) -> None:
 
 def insert_default_parameters(document: JsonObject, names: Iterable[str]) -> None:
     if isinstance(document.get("parameters"), dict):
-        defaults = {name: PARAMETERS[name][0] for name in names}
-        document["parameters"] = defaults | document["parameters"]
+        defaults = {name: PARAMETERS[name][0] for name in names if name in PARAMETERS}
+        parameters = document["parameters"] = defaults | document["parameters"]
+        if repr(parameters.get(BLOCK_LIMIT)) == repr(MAX_TRANSFER_COUNT):
+            del parameters[BLOCK_LIMIT]
 
 
 def parse_validators_json(data: bytes) -> ValidatorSet:
@@ -716,7 +731,7 @@ def parse_validators_json(data: bytes) -> ValidatorSet:
     stated_digest = document.pop("digest", None)
     if isinstance(document.get("protocol"), dict):
         insert_default_parameters(document["protocol"], PARAMETERS)
-    schema = build_validator_set_schema(is_version_1=document.get("version") == 1)
+    schema = build_validator_set_schema(document.get("version"))
     validator_set = decode_validator_set(encode_json(document, schema, "set"))
     check_stated_digest(stated_digest, validator_set.digest, "digest")
     return validator_set
@@ -725,9 +740,7 @@ def parse_validators_json(data: bytes) -> ValidatorSet:
 def parse_genesis_json(data: bytes) -> ValidatorSet:
     document = parse_json_object(data)
     stated_network_id = document.pop("network_id", None)
-    schema = build_genesis_schema(
-        is_version_1=document.get("version") == 1, has_key_list="authority" in document
-    )
+    schema = build_genesis_schema(document.get("version"), has_key_list="authority" in document)
     insert_default_parameters(document, schema["parameters"])
     validator_set = read_genesis(Reader(encode_json(document, schema, "genesis")))
     check_stated_digest(stated_network_id, validator_set.network_id, "network_id")
@@ -751,7 +764,14 @@ OUTCOMES = (
     "guard_required",
     "participant_suspended",
     "suspension_mismatch",
+    "deadline_passed",
+    "payer_blocked",
+    "payee_blocked",
+    "payee_closed",
+    "acceptance_required",
+    "linked_failed",
 )
+ACCOUNT_STATUSES = ("open", "closed", "acceptance_required")
 
 
 @dataclass(frozen=True)
@@ -827,15 +847,33 @@ def read_batch_id(reader: Reader) -> uuid.UUID:
     return batch_id
 
 
+# The optional fields of a transfer, in the order of their flags and of their encodings.
+TRANSFER_FIELDS: dict[str, Callable[[Reader], object]] = {
+    "reference": lambda reader: str(read_uuid(reader)),
+    "deadline_ms": lambda reader: reader.read_integer(8),
+    "message_digest": lambda reader: reader.read_digest().hex(),
+    "original_reference": lambda reader: str(read_uuid(reader)),
+    "is_linked": lambda _: True,
+}
+
+
 def read_transfer(reader: Reader) -> Transfer:
     start = reader.offset
-    fields = {
+    fields: JsonObject = {
         "payer": reader.read_varint(2**32 - 1),
         "payee": reader.read_varint(2**32 - 1),
         "amount": str(reader.read_varint()),
-        "reference": reader.read_option(lambda _: str(read_uuid(reader))),
+        "reference": None,
     }
+    flags = reader.read_kind("transfer flags", 1 << len(TRANSFER_FIELDS))
+    for bit, (name, read_field) in enumerate(TRANSFER_FIELDS.items()):
+        if flags >> bit & 1:
+            fields[name] = read_field(reader)
     return Transfer(reader.get_bytes_since(start), fields)
+
+
+def read_account_status(reader: Reader) -> str:
+    return ACCOUNT_STATUSES[reader.read_kind("account status", len(ACCOUNT_STATUSES))]
 
 
 # The kinds of operation whose first field is `participant`.
@@ -849,9 +887,20 @@ PARTICIPANT_OPERATIONS = {
 }
 
 
+def read_account_operation(reader: Reader, *, is_status: bool) -> JsonObject:
+    account = reader.read_integer(4)
+    if is_status:
+        status = read_account_status(reader)
+        return {"kind": "set_account_status", "account": account, "status": status}
+    is_frozen = reader.read_kind("is_frozen", 2) == 1
+    return {"kind": "set_account_frozen", "account": account, "is_frozen": is_frozen}
+
+
 def read_operation(reader: Reader) -> JsonObject:
     """Decode an `Operation` into its fields as they are reported."""
-    kind = reader.read_kind("operation kind", 10)
+    kind = reader.read_kind("operation kind", 12)
+    if kind >= 10:
+        return read_account_operation(reader, is_status=kind == 10)
     if kind == 6:
         return {"kind": "set_authority", **read_authority(reader)}
     if kind == 5:
@@ -1065,8 +1114,9 @@ def read_receipt_claim(reader: Reader) -> tuple[list[Receipt], JsonObject | None
     operation = read_operation(reader) if reader.read_kind("content kind", 2) else None
     transfers: list[Transfer] = []
     if operation is None:
-        transfers = reader.read_list(read_transfer, MAX_RECEIPT_COUNT)
+        transfers = reader.read_list(read_transfer, MAX_TRANSFER_COUNT)
         require(transfers, "a batch has no transfers")
+        require("is_linked" not in transfers[-1].fields, "a batch ends with a linked transfer")
     digest = hash_parts(b"SM1:BODY", reader.get_bytes_since(start))
     require(not reader.read_bytes(2420), "a claimed batch has a signature")
     subjects: Sequence[Transfer | bytes] = transfers if operation is None else [digest]
@@ -1080,12 +1130,25 @@ def read_receipt_claim(reader: Reader) -> tuple[list[Receipt], JsonObject | None
     return receipts, operation
 
 
+def decode_account_record(record: bytes) -> JsonObject:
+    """Return the fields of an `AccountRecord` as they are reported."""
+    account, owner, balance = struct.unpack_from(">IIQ", record)
+    fields = {"account": account, "owner": owner, "balance": str(balance)}
+    if extension := record[16 + SALT_BYTES :]:
+        status = read_account_status(Reader(bytes([extension[0] & ~4])))
+        return {**fields, "status": status, "is_frozen": bool(extension[0] & 4)}
+    return fields
+
+
 def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
-    """Decode `BalanceClaims` and apply step 3.3."""
+    """Decode the `Balances` of a block claim and apply step 3.3."""
+    kind = reader.read_kind("balance claims kind", 3)
+    if kind == 0:
+        return []
     if header is None:
         raise VerificationError("a balance claim requires a full header")
     account_count, metadata_digest = reader.read_integer(8), reader.read_digest()
-    records = reader.read_list(lambda _: reader.read_raw(16 + SALT_BYTES), 2**20)
+    records = reader.read_list(lambda _: reader.read_raw(16 + SALT_BYTES + (kind == 2)), 2**20)
     leaves = [(int.from_bytes(record[:4], "big"), record) for record in records]
     accounts_root, _ = compute_root("account", leaves, account_count, reader.read_siblings())
     height = header.checkpoint_height
@@ -1094,10 +1157,7 @@ def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
         hash_parts(b"SM1:STAT", counts, accounts_root, metadata_digest) == header.state_root,
         f"the account records do not match the state_root of block {header.height}",
     )
-    return [
-        {"checkpoint_height": height, "account": account, "owner": owner, "balance": str(balance)}
-        for account, owner, balance in struct.iter_unpack(">IIQ16x", b"".join(records))
-    ]
+    return [{"checkpoint_height": height, **decode_account_record(record)} for record in records]
 
 
 def read_block_claim(reader: Reader, certified: Header) -> Block:
@@ -1130,7 +1190,7 @@ def read_block_claim(reader: Reader, certified: Header) -> Block:
             header is None or header.receipts_root == receipts_root,
             f"the receipts do not match the receipts_root of block {summary.height}",
         )
-    balances = reader.read_option(lambda _: read_balances(reader, header)) or []
+    balances = read_balances(reader, header)
     digest = summary.compute_block_digest(receipts_root)
     return Block(summary, digest, header, receipts, operations, balances)
 
@@ -1218,7 +1278,8 @@ def read_next_set(reader: Reader, file_version: int, previous: ValidatorSet) -> 
         require(validator_id in members_by_id, f"set {previous.epoch} has no ID {validator_id}")
         return members_by_id[validator_id]
 
-    protocol = (reader.read_option(read_protocol) if file_version == 2 else None) or Protocol()
+    kind = reader.read_kind("protocol kind", 3) if file_version == 2 else 0
+    protocol = read_protocol(reader, has_block_limit=kind == 2) if kind else Protocol()
     require(protocol.version >= previous.protocol.version, "the protocol version decreases")
     scheme, revision, next_id = reader.read_scheme(), reader.read_integer(4), reader.read_integer(4)
     members = reader.read_list(read_member_delta, MAX_VALIDATOR_COUNT)
@@ -1425,6 +1486,7 @@ def verify_evidence(data: bytes, anchor: TrustAnchor) -> JsonObject:
 # Command line
 
 DEFAULT_MAX_PROOF_MIB = 32
+MAX_MESSAGE_SIZE = 2**26
 MAX_JSON_SIZE = 2**27
 MAX_CHAIN_SIZE = 2**28
 
@@ -1504,6 +1566,13 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
     expected.add_argument("--expect-payee", type=int, metavar="ACCOUNT")
     expected.add_argument("--expect-amount", type=int, metavar="MINOR_UNITS")
     expected.add_argument("--expect-reference", type=parse_reference, metavar="UUID_OR_TEXT")
+    expected.add_argument("--expect-original-reference", type=parse_reference, metavar="REFERENCE")
+    expected.add_argument(
+        "--message", type=Path, metavar="FILE", help="the exact message behind its message_digest"
+    )
+    expected.add_argument(
+        "--message-salt", metavar="HEXADECIMAL", help="default: derived from reference and message"
+    )
     parser.add_argument(
         "--max-proof-mib",
         type=int,
@@ -1520,6 +1589,8 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
         parser.error("--chain requires --genesis or --network-id instead of --validators")
     if arguments.link and arguments.pin is None and not arguments.restarts:
         parser.error("--link requires --pin or --restarts")
+    if arguments.message_salt is not None and not arguments.message:
+        parser.error("--message-salt requires --message")
     return arguments
 
 
@@ -1573,6 +1644,17 @@ def is_payment(receipt: JsonObject) -> bool:
     return bool(transfer["amount"] != "0" and transfer["payer"] != transfer["payee"])
 
 
+def binds_message(transfer: JsonObject, message: bytes, salt: bytes | None) -> bool:
+    """Return whether the `message_digest` of `transfer` is that of `message`."""
+    if "message_digest" not in transfer:
+        return False
+    if salt is None:
+        if transfer["reference"] is None:
+            return False
+        salt = hash_parts(b"SM5:MSLT", uuid.UUID(transfer["reference"]).bytes, message)
+    return bool(hash_parts(b"SM5:MESG", salt, message).hex() == transfer["message_digest"])
+
+
 def find_violation(receipts: list[JsonObject], arguments: argparse.Namespace) -> str | None:
     """Return the requirement in `arguments` that `receipts` violate."""
     payments = [receipt["transfer"] for receipt in receipts if is_payment(receipt)]
@@ -1582,15 +1664,24 @@ def find_violation(receipts: list[JsonObject], arguments: argparse.Namespace) ->
         return f"{len(receipts) - len(payments)} of {len(receipts)} receipts moved no funds"
     expected = {
         name: str(value)
-        for name in ("payer", "payee", "amount", "reference")
+        for name in ("payer", "payee", "amount", "reference", "original_reference")
         if (value := getattr(arguments, f"expect_{name}")) is not None
     }
+    payments = [
+        payment
+        for payment in payments
+        if all(str(payment.get(name)) == value for name, value in expected.items())
+    ]
+    if arguments.message:
+        message, salt = load_file(arguments.message, bytes, MAX_MESSAGE_SIZE), None
+        if arguments.message_salt is not None:
+            salt = parse_hexadecimal(arguments.message_salt, "--message-salt", 32)
+        payments = [payment for payment in payments if binds_message(payment, message, salt)]
+        expected["message"] = str(arguments.message)
     has_rejection = any(receipt["outcome"] != "settled" for receipt in receipts)
     if has_rejection and not expected and not arguments.allow_rejected:
         return "a transfer or operation was REJECTED, and --allow-rejected is not set"
-    if expected and not any(
-        all(str(payment[name]) == value for name, value in expected.items()) for payment in payments
-    ):
+    if expected and not payments:
         values = ", ".join(f"{name} {value}" for name, value in expected.items())
         return f"no settled transfer moved funds with {values}"
     return None
@@ -1621,7 +1712,8 @@ def format_report(report: JsonObject) -> Iterator[str]:
         subject = "operation"
         if transfer:
             subject = "{amount} minor units from account {payer} to {payee}".format(**transfer)
-            subject += f", reference {transfer['reference']}" if transfer["reference"] else ""
+            names = [name for name in TRANSFER_FIELDS if transfer.get(name) is not None]
+            subject += "".join(f", {name} {transfer[name]}" for name in names)
         source = "block {height}, participant {participant}, batch {batch_id}, index {index}"
         yield f"{status}: {subject} ({source.format(**receipt)})"
     for operation in report["operations"]:
@@ -1630,6 +1722,7 @@ def format_report(report: JsonObject) -> Iterator[str]:
         yield (
             "account {account} of participant {owner}: {balance} minor units "
             "after block {checkpoint_height}"
+            + (", status {status}, is_frozen {is_frozen}" if "status" in balance else "")
         ).format(**balance)
 
 
@@ -1639,10 +1732,10 @@ def main(command_line: Sequence[str] | None = None) -> int:
     try:
         anchor = load_anchor(arguments)
         report = verify_file(arguments, anchor)
+        violation = find_violation(report.get("receipts", []), arguments)
     except VerificationError as error:
         print(f"NOT VERIFIED: {error}", file=sys.stderr)
         return EXIT_NOT_VERIFIED
-    violation = find_violation(report.get("receipts", []), arguments)
     if violation:
         print(f"NOT ACCEPTED: {violation}", file=sys.stderr if arguments.json else sys.stdout)
     print(json.dumps(report, indent=2) if arguments.json else "\n".join(format_report(report)))

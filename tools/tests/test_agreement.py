@@ -11,6 +11,7 @@ import sys
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from test_verify_proof import VECTOR_DIRECTORY, VECTORS, build_arguments, run_verifier, verifier
 
@@ -58,8 +59,8 @@ class AgreementTests(unittest.TestCase):
         return status
 
     @contextlib.contextmanager
-    def run_devnet(self):
-        options = ["--block-interval-ms", "50", "--checkpoint-interval-blocks", "8"]
+    def run_devnet(self, *extra_options):
+        options = ["--block-interval-ms", "50", "--checkpoint-interval-blocks", "8", *extra_options]
         with subprocess.Popen(
             [PROGRAM, "devnet", *options], cwd=self.directory, stdout=subprocess.PIPE, text=True
         ) as process:
@@ -177,3 +178,50 @@ class AgreementTests(unittest.TestCase):
         self.verify_with_both(["old.bin", *anchor, "--pin", pin, "--link", "new.bin"])
         output = self.run_process(["node", NOBLE_SCRIPT, "new.bin", "validators.json"])
         self.assertIn("ml-dsa-44", output)
+
+    @mock.patch.dict(os.environ, SALTMARSH_TEST_UNRELEASED_PROTOCOL="1")
+    def test_verifiers_agree_on_protocol_version_5(self):
+        Path(self.directory, "message.xml").write_text("<Document/>")
+        Path(self.directory, "other.xml").write_text("<Document/>\n")
+        salt = "5a" * 32
+        payment = "transfer --from 0 --to 250 --amount 7 --message message.xml --json"
+        with self.run_devnet("--profile", "high-throughput"):
+            options = "--reference A --original-reference B --deadline-in-s 600"
+            output = self.run_program(f"{payment} {options} --link 0:251:1:C --proof derived.bin")
+            self.run_program(f"{payment} --message-salt {salt} --proof salted.bin")
+            closure = json.loads(self.run_program("account set-status 9 closed --json"))
+            min_height = f"--min-height {closure['height'] + 16} --timeout-s 120"
+            batches = f"--batch 0:{json.loads(output)['batch_id']} --batch 0:{closure['batch_id']}"
+            self.run_program(f"proof bundle {batches} --balance 9 {min_height} --output bundle.bin")
+            for limit in (4000, 5000):
+                self.run_program("export validators")
+                change = f"--parameter max_block_transfers={limit}"
+                self.run_program(f"governance propose {change} --output {limit}.json")
+                for index in range(3):
+                    key = f"--administration-key devnet/administration/{index}.key"
+                    self.run_program(
+                        f"governance approve {limit}.json {key} --output {limit}-{index}.json"
+                    )
+                files = " ".join(f"{limit}{suffix}.json" for suffix in ("", "-0", "-1", "-2"))
+                height = json.loads(self.run_program(f"governance submit {files} --json"))["height"]
+            self.run_program(f"export chain --min-height {height + 1}")
+            self.run_program(f"export validators --min-height {height + 1}")
+            self.run_program("transfer --from 0 --to 1 --amount 1 --proof last.bin")
+        anchor = ["--genesis", "devnet/genesis.json"]
+        report = self.verify_with_both(["bundle.bin", *anchor])
+        transfer = report["receipts"][0]["transfer"]
+        self.assertTrue(transfer["is_linked"] and transfer["original_reference"])
+        self.assertEqual(report["balances"][0]["status"], "closed")
+        self.verify_with_both(["last.bin", *anchor, "--chain", "chain.bin"])
+        self.verify_with_both(["last.bin", "--validators", "validators.json"])
+        for arguments, expected_status in [
+            ("derived.bin --message message.xml --expect-original-reference B", 0),
+            ("derived.bin --message message.xml --expect-original-reference A", 3),
+            ("derived.bin --message other.xml", 3),
+            ("derived.bin --message missing.xml", 1),
+            ("salted.bin --message message.xml", 3),
+            (f"salted.bin --message message.xml --message-salt {salt}", 0),
+            (f"salted.bin --message other.xml --message-salt {salt}", 3),
+        ]:
+            for command in ([PROGRAM, "verify"], [sys.executable, verifier.__file__]):
+                self.run_process([*command, *arguments.split(), *anchor], expected_status)
