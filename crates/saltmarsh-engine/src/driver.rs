@@ -14,8 +14,8 @@ use saltmarsh_types::{Batch, Height, ValidatorId};
 
 use crate::sync::{Import, SyncOutput, Synchronizer};
 use crate::{
-    Archiver, BatchRelay, Engine, EngineConfig, EngineError, Lane, Now, PeerEvent, RelayOutput,
-    Schedule, Services, StepOutput, Task, Validator, open_engine,
+    Archiver, BatchRelay, CompletedSync, Engine, EngineConfig, EngineError, Lane, Now, PeerEvent,
+    RelayOutput, Schedule, Services, StepOutput, Task, Validator, open_engine,
 };
 
 pub struct Components {
@@ -75,6 +75,9 @@ pub struct Driver {
     schedules: [Schedule; Task::ALL.len()],
     is_woken: [bool; Task::ALL.len()],
     has_consensus_events: bool,
+    overlaps_syncs: bool,
+    /// It takes effect in the next run of its task, so that it can last some time.
+    running_sync: Option<CompletedSync>,
     checkpoint_jobs: VecDeque<CheckpointJob>,
     imports: VecDeque<Import>,
 }
@@ -86,6 +89,8 @@ impl Driver {
             schedules: Default::default(),
             is_woken: Default::default(),
             has_consensus_events: false,
+            overlaps_syncs: false,
+            running_sync: None,
             checkpoint_jobs: VecDeque::new(),
             imports: VecDeque::new(),
         };
@@ -101,6 +106,12 @@ impl Driver {
 
     pub fn components_mut(&mut self) -> &mut Components {
         &mut self.components
+    }
+
+    /// Selects whether [`Task::Log`] syncs the WAL beside later steps, or each step waits for its sync,
+    /// which is the default. The node does the first on a fast disk, and the second on a slow one.
+    pub fn set_sync_overlap(&mut self, overlaps_syncs: bool) {
+        self.overlaps_syncs = overlaps_syncs;
     }
 
     pub fn handle_event(
@@ -162,6 +173,7 @@ impl Driver {
         self.is_woken[task as usize] = false;
         match task {
             Task::Consensus => self.step_validator(now).map(TaskOutput::Consensus),
+            Task::Log => self.sync_log(now),
             Task::Relay => {
                 let output = self.components.relay.step(now);
                 let wake_task = |task| self.is_woken[task as usize] = true;
@@ -187,7 +199,12 @@ impl Driver {
 
     fn step_validator(&mut self, now: Now) -> Result<StepOutput, EngineError> {
         let validator = &mut self.components.validator;
-        let mut output = validator.step(now)?;
+        let mut output = if self.overlaps_syncs {
+            let pending = validator.compute_step(now);
+            validator.commit_step(pending)?
+        } else {
+            validator.step(now)?
+        };
         let had_events = mem::take(&mut self.has_consensus_events);
         let wake_task = |task| self.is_woken[task as usize] = true;
         self.schedules[Task::Consensus as usize] =
@@ -196,6 +213,19 @@ impl Driver {
         self.checkpoint_jobs
             .extend(output.checkpoint_jobs.drain(..));
         Ok(output)
+    }
+
+    fn sync_log(&mut self, now: Now) -> Result<TaskOutput, EngineError> {
+        let writer = self.components.validator.get_log_writer();
+        if let Some(sync) = self.running_sync.take() {
+            writer.publish_sync(sync);
+            self.schedules[Task::Consensus as usize] = Schedule::from_deadline(now.monotonic);
+        }
+        if writer.has_queued_records() {
+            self.running_sync = Some(writer.sync_records()?);
+            self.schedules[Task::Log as usize] = Schedule::from_deadline(now.monotonic);
+        }
+        Ok(TaskOutput::None)
     }
 
     fn apply_import(&mut self, now: Now) -> Result<TaskOutput, EngineError> {

@@ -20,17 +20,20 @@ pub enum Task {
     Import,
     Relay,
     Consensus,
+    /// Syncs the records of consensus steps to the WAL.
+    Log,
     /// Computes one state root.
     Checkpoint,
     Archive,
 }
 
 impl Task {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Sync,
         Self::Import,
         Self::Relay,
         Self::Consensus,
+        Self::Log,
         Self::Checkpoint,
         Self::Archive,
     ];
@@ -70,8 +73,11 @@ impl Schedule {
         if output.should_wake_relay {
             wake_task(Task::Relay);
         }
+        if output.should_wake_log {
+            wake_task(Task::Log);
+        }
         let mut resume_at = Duration::ZERO;
-        if had_events && output.messages.is_empty() {
+        if had_events && output.messages.is_empty() && !validator.has_withheld_effects() {
             resume_at = now.monotonic + validator.get_sleep_duration(now);
         }
         Self::new(resume_at, Some(validator.get_deadline()))

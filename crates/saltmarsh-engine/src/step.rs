@@ -28,6 +28,8 @@ pub struct StepOutput {
     pub validator_set: Option<ValidatorSet>,
     /// Whether the [`BatchRelay`](crate::BatchRelay) may have new messages to send.
     pub should_wake_relay: bool,
+    /// Whether records wait for the [`LogWriter`](crate::LogWriter).
+    pub should_wake_log: bool,
     /// The terms that this validator voted to end, each with its leader.
     pub abandoned_terms: Vec<(ValidatorId, AbandonedTerm)>,
     /// The terms that this validator has left, each with its leader if that was known.

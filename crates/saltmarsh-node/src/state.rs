@@ -161,7 +161,7 @@ impl NodeState {
             Task::Relay => self.batch_waker.wake(),
             Task::Sync => self.sync_waker.wake(),
             // Their threads wait on the channels that carry their work.
-            Task::Checkpoint | Task::Archive => {}
+            Task::Log | Task::Checkpoint | Task::Archive => {}
         }
     }
 

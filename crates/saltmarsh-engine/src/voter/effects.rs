@@ -1,6 +1,8 @@
 //! Passing the effects of a consensus step to the WAL, the chain, the relay and the peers.
 
-use saltmarsh_consensus::{Recipient, UnsyncedEffects, ValidatedBlock};
+use saltmarsh_consensus::{
+    Consensus, Effects, Recipient, UnsyncedEffects, ValidatedBlock, VoteHistory,
+};
 use saltmarsh_ledger::ObservedBlock;
 use saltmarsh_types::{ValidatorId, ValidatorIndex};
 
@@ -11,18 +13,53 @@ use crate::{Chain, Destination, EngineError, ObservedProposal};
 const MAX_OBSERVED_BLOCKS: usize = 16;
 
 impl Voter {
-    /// Syncs the records of `unsynced`, and only then finalizes its blocks and outputs its messages (D1, D2).
-    pub fn apply_effects(
+    /// Queues the records of `unsynced` for the [`LogWriter`](super::LogWriter), and withholds its effects.
+    ///
+    /// A step that ends the epoch or is part of a recovery changes what later steps may do, so this
+    /// syncs its records at once.
+    pub fn queue_effects(
         &mut self,
-        chain: &mut Chain,
-        unsynced: UnsyncedEffects,
+        chain: &Chain,
+        mut unsynced: UnsyncedEffects,
     ) -> Result<(), EngineError> {
+        let was_recovered = self.vote_history == VoteHistory::Complete;
         self.read_consensus_state(chain)?;
-        let effects = unsynced.sync_records(|records| self.log.sync_records(records))?;
+        self.observe_blocks(chain, &unsynced.take_validated_blocks());
+        self.unsynced_steps.push_step(self.log.writer(), unsynced);
+        let can_overlap = was_recovered
+            && self.vote_history == VoteHistory::Complete
+            && !self.get_consensus().is_some_and(Consensus::has_epoch_ended)
+            && !self.unsynced_steps.is_full();
+        if !can_overlap {
+            self.sync_queued_records()?;
+        }
+        Ok(())
+    }
+
+    pub fn sync_queued_records(&mut self) -> Result<(), EngineError> {
+        Ok(self.log.sync_records(Vec::new())?)
+    }
+
+    pub fn has_synced_effects(&self) -> bool {
+        self.unsynced_steps.has_synced_step(self.log.writer())
+    }
+
+    pub fn has_withheld_effects(&self) -> bool {
+        !self.unsynced_steps.is_empty()
+    }
+
+    /// Finalizes the blocks and outputs the messages of the steps whose records are durable (D1, D2).
+    pub fn apply_synced_effects(&mut self, chain: &mut Chain) -> Result<(), EngineError> {
+        while let Some(effects) = self.unsynced_steps.pop_synced_step(self.log.writer()) {
+            self.apply_effects(chain, effects)?;
+        }
+        Ok(())
+    }
+
+    fn apply_effects(&mut self, chain: &mut Chain, effects: Effects) -> Result<(), EngineError> {
         if let Some(vote) = effects.foreign_vote {
             return Err(EngineError::ForeignVote { view: vote.view });
         }
-        self.observe_blocks(chain, &effects.validated_blocks);
         for abandoned in effects.abandoned_terms {
             let leader = get_id(chain, abandoned.leader);
             tracing::info!(

@@ -40,24 +40,23 @@ impl Voter {
         Ok(())
     }
 
-    /// Journals the adopted target before the next step does, so that an import can follow (C11).
-    pub fn sync_adopted_target(&mut self, chain: &Chain) -> Result<(), EngineError> {
+    /// Journals the adopted target before the next step does, and applies the effects of all earlier
+    /// steps, so that an import can follow (C11).
+    pub fn sync_adopted_target(&mut self, chain: &mut Chain) -> Result<(), EngineError> {
         self.read_consensus_state(chain)?;
         if let Ok(consensus) = &mut self.consensus {
-            let records = consensus.take_unsynced_records();
-            self.log.sync_records(&records)?;
+            self.log.sync_records(consensus.take_unsynced_records())?;
         }
-        Ok(())
+        self.apply_synced_effects(chain)
     }
 
-    /// Returns the height of the highest block that is stored with its finalization after the next step.
+    /// Returns the height of the highest block that is stored with its finalization once the next step is synced.
     pub fn get_certified_height_after_step(&self, chain: &Chain) -> Height {
         self.get_consensus()
             .and_then(Consensus::find_applicable_finalization)
-            .map_or_else(
-                || chain.get_certified_height(),
-                |finalization| finalization.header.height,
-            )
+            .map(|finalization| finalization.header.height)
+            .or(self.unsynced_steps.get_finalized_height())
+            .unwrap_or_else(|| chain.get_certified_height())
     }
 
     /// Reports that an import has moved the chain's tip. `finalization` is that of the new tip.

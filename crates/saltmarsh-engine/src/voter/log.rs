@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use parking_lot::MutexGuard;
 use saltmarsh_consensus::Record;
 use saltmarsh_storage::{
     BlockStore, FileSystem, ScannedWal, StorageError, Wal, WalPolicy, reject_newer_format,
 };
-use saltmarsh_types::{Decode, Encode, Epoch};
+use saltmarsh_types::{Decode, Epoch};
 
+use super::LogWriter;
 use crate::{EngineConfig, EngineError, get_retention_key};
 
 fn scan_wal(
@@ -75,7 +77,8 @@ impl ScannedVoteLog {
             );
         }
         Ok(VoteLog {
-            wal,
+            is_lost: wal.is_lost(),
+            writer: LogWriter::new(wal),
             unreplayed_records: self.records,
         })
     }
@@ -83,14 +86,21 @@ impl ScannedVoteLog {
 
 /// This validator's votes, with the blocks and certificates that justify them.
 pub(crate) struct VoteLog {
-    wal: Wal,
+    writer: LogWriter,
+    /// A copy of [`Wal::is_lost`], so that reading it never waits for a sync.
+    is_lost: bool,
     /// The WAL's records at startup, until the state machine of their epoch has replayed them.
     unreplayed_records: Vec<Record>,
 }
 
 impl VoteLog {
-    pub fn wal(&self) -> &Wal {
-        &self.wal
+    pub fn writer(&self) -> &LogWriter {
+        &self.writer
+    }
+
+    /// It waits for a sync on another thread to end.
+    pub fn wal(&self) -> MutexGuard<'_, Wal> {
+        self.writer.lock_wal()
     }
 
     pub fn unreplayed_records(&self) -> &[Record] {
@@ -104,27 +114,28 @@ impl VoteLog {
             .collect()
     }
 
-    /// Appends `records`, and returns when they are durable.
-    pub fn sync_records(&mut self, records: &[Record]) -> Result<(), StorageError> {
-        for record in records {
-            self.wal
-                .append(get_retention_key(record.get_position()), |output| {
-                    record.encode(output)
-                });
-        }
-        self.wal.sync()
+    /// Appends `records`, and returns when they and all earlier ones are durable.
+    pub fn sync_records(&mut self, records: Vec<Record>) -> Result<(), StorageError> {
+        self.writer.queue_records(records);
+        let sync = self.writer.sync_records()?;
+        self.writer.publish_sync(sync);
+        Ok(())
     }
 
     pub fn is_lost(&self) -> bool {
-        self.wal.is_lost()
+        self.is_lost
     }
 
     pub fn mark_lost(&mut self) -> Result<(), StorageError> {
-        self.wal.mark_lost()
+        self.is_lost = true;
+        self.wal().mark_lost()
     }
 
     pub fn clear_lost(&mut self) -> Result<(), StorageError> {
-        self.wal.clear_lost()
+        self.sync_records(Vec::new())?;
+        self.wal().clear_lost()?;
+        self.is_lost = false;
+        Ok(())
     }
 
     /// Whether a restart report of `epoch` can omit votes. It has no records of a later epoch.

@@ -4,7 +4,9 @@ mod effects;
 mod epoch;
 mod import;
 mod log;
+mod log_writer;
 mod ticket_secrets;
+mod unsynced;
 
 use std::mem;
 use std::sync::Arc;
@@ -15,6 +17,8 @@ use saltmarsh_storage::FileSystem;
 use saltmarsh_types::{Certificate, DecodeError, Epoch, Height, ValidatorId, ValidatorIndex, View};
 
 pub(crate) use self::log::{ScannedVoteLog, VoteLog, select_wal_policy};
+pub use self::log_writer::{CompletedSync, LogWriter};
+use self::unsynced::UnsyncedSteps;
 use crate::{
     Chain, EngineConfig, EngineError, LedgerApplication, Now, StepOutput, VotingKeyLookup,
 };
@@ -34,12 +38,14 @@ pub enum Activity {
 /// Takes part in consensus on a [`Chain`], which the owner passes to each call.
 ///
 /// Only two methods change the chain. [`compute_effects`](Self::compute_effects) builds and executes
-/// blocks that are not yet final, and [`apply_effects`](Self::apply_effects) finalizes them.
+/// blocks that are not yet final, and [`apply_synced_effects`](Self::apply_synced_effects) finalizes them.
 pub(crate) struct Voter {
     own_id: ValidatorId,
     find_voting_key: VotingKeyLookup,
     recovery_nonce: u128,
     log: VoteLog,
+    /// They are all of the current epoch.
+    unsynced_steps: UnsyncedSteps,
     file_system: Arc<dyn FileSystem>,
     /// The state machine of the chain's current epoch, or the reason why there is none.
     consensus: Result<Consensus, Activity>,
@@ -75,6 +81,7 @@ impl Voter {
                 VoteHistory::Unconfirmed
             },
             log,
+            unsynced_steps: UnsyncedSteps::default(),
             counters: Counters::default(),
             forward_targets: Vec::new(),
             output: StepOutput::default(),
@@ -90,6 +97,7 @@ impl Voter {
     pub fn handle_disconnected(&mut self, chain: &Chain, peer: ValidatorId) {
         if let Some((consensus, index)) = self.find_member(chain, peer) {
             consensus.handle_disconnected(index);
+            self.unsynced_steps.discard_messages(index);
         }
     }
 
@@ -167,6 +175,7 @@ impl Voter {
             tracing::info!("recovery from the lost WAL is complete");
         }
         self.update_forward_targets(chain);
+        self.output.should_wake_log = self.log.writer().has_queued_records();
         Ok(mem::take(&mut self.output))
     }
 

@@ -20,6 +20,8 @@ pub struct ClusterConfig {
     /// Without it, links have no propagation delay, bandwidth limit or packet loss.
     pub wan: Option<WanConfig>,
     pub cpu_costs: CpuCosts,
+    /// The share of the consensus steps that do not wait for their WAL sync.
+    pub sync_overlap_probability: f64,
     pub message_delay: RangeInclusive<Duration>,
     /// From an input to the step that handles it. Inputs in between share that step.
     pub step_delay: RangeInclusive<Duration>,
@@ -56,6 +58,7 @@ impl ClusterConfig {
             },
             wan: None,
             cpu_costs: CpuCosts::default(),
+            sync_overlap_probability: 0.0,
             message_delay: build_range(10),
             step_delay: build_range(0),
             checkpoint_delay: build_range(10),

@@ -325,6 +325,12 @@ impl Cluster {
         self.checker.record_step(self.time, node, now.unix_ms);
         let earlier_counters = process.components().validator.counters();
         let earlier_sync_count = self.nodes[node].disk.get_sync_count();
+        let probability = self.config.sync_overlap_probability;
+        if task == Task::Consensus && probability > 0.0 {
+            process
+                .driver
+                .set_sync_overlap(self.random.random_bool(probability));
+        }
         let output = process.driver.run_task(now, task)?;
 
         let counters = [earlier_counters, process.components().validator.counters()];

@@ -105,6 +105,7 @@ impl Plan {
     pub fn draw_config(&self, random: &mut ChaCha8Rng, options: &RunOptions) -> ClusterConfig {
         let mut config = ClusterConfig::new(self.validator_count);
         config.seed = random.random();
+        config.sync_overlap_probability = [1.0, 0.9, 1.0, 0.0][config.seed as usize % 4];
         config.are_rules_checked = !options.skips_rule_checks;
         config.is_trace_enabled |= options.is_trace_enabled;
         let checkpoint_interval_blocks = choose_value(random, [2, 4, 8, 16]);

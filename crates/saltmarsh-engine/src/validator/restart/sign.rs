@@ -94,6 +94,6 @@ impl StoppedValidator {
             shard: None,
         });
         let records = Vec::from_iter(preceding_records.into_iter().chain([vote_record]));
-        Ok(self.log.sync_records(&records)?)
+        Ok(self.log.sync_records(records)?)
     }
 }
