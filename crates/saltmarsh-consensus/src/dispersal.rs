@@ -19,7 +19,7 @@ use saltmarsh_types::{
 };
 
 use self::engine::FieldEngine;
-use self::interpolation::Interpolator;
+use self::interpolation::{Interpolator, ShardBuffer};
 
 const MAX_PATH_LENGTH: usize = MAX_VALIDATORS.next_power_of_two().ilog2() as usize;
 const DIGEST_BYTES: usize = size_of::<Digest>();
@@ -217,38 +217,36 @@ impl Coder {
         if selected.len() < required_count {
             return None;
         }
-        let mut payload = vec![0; required_count * shard_size];
-        let root = if selected.iter().all(|(index, _)| *index < required_count) {
-            for (shard, (_, data)) in payload.chunks_mut(shard_size.max(1)).zip(selected) {
-                shard.copy_from_slice(data);
-            }
-            None
-        } else {
-            Some(self.restore_codeword(&selected, &mut payload))
-        };
+        let mut payload = Vec::with_capacity(required_count * shard_size);
+        for &(index, data) in selected.iter().filter(|(index, _)| *index < required_count) {
+            payload.resize(index * shard_size, 0);
+            payload.extend_from_slice(data);
+        }
+        payload.resize(required_count * shard_size, 0);
+        let root = (shard_size > 0 && self.shard_count > required_count)
+            .then(|| self.restore_codeword(&selected, &mut payload));
         let is_padding_zero = payload.drain(payload_size..).all(|byte| byte == 0);
         let payload = Bytes::from(payload);
         let root = root.unwrap_or_else(|| self.encode_payload(&payload).root());
         (is_padding_zero && root == header.shard_root).then_some(payload)
     }
 
-    /// Writes the data shards of the codeword through the k `known_shards` to `data`, and returns the
-    /// root over all of its shards.
+    /// Writes the missing data shards of the codeword through the k `known_shards` to `data`, and returns
+    /// the root over all of its shards.
     fn restore_codeword(&mut self, known_shards: &[(usize, &Bytes)], data: &mut [u8]) -> Digest {
         let shard_size = data.len() / self.data_shard_count;
-        self.parity_buffer
-            .resize(self.shard_count * shard_size - data.len(), 0);
-        let mut shards: Vec<&mut [u8]> = data
-            .chunks_mut(shard_size)
-            .chain(self.parity_buffer.chunks_mut(shard_size))
-            .collect();
-        let mut is_known = vec![false; self.shard_count];
-        for &(index, shard) in known_shards {
-            shards[index].copy_from_slice(shard);
-            is_known[index] = true;
+        let parity_bytes = self.shard_count * shard_size - data.len();
+        if self.parity_buffer.len() < parity_bytes {
+            self.parity_buffer.resize(parity_bytes, 0);
         }
-        self.interpolator.restore_shards(&mut shards, &is_known);
-        let leaves: Vec<&[u8]> = shards.iter().map(|shard| &**shard).collect();
+        let parity_shards = self.parity_buffer[..parity_bytes].chunks_mut(shard_size);
+        let buffers = data.chunks_mut(shard_size).chain(parity_shards);
+        let mut shards: Vec<_> = buffers.map(ShardBuffer::Missing).collect();
+        for &(index, shard) in known_shards {
+            shards[index] = ShardBuffer::Known(shard);
+        }
+        self.interpolator.restore_shards(&mut shards);
+        let leaves: Vec<&[u8]> = shards.iter().map(ShardBuffer::as_slice).collect();
         merkle::compute_root(&merkle::hash_leaves(&leaves))
     }
 }

@@ -1,5 +1,6 @@
 //! The records that the state machine keeps in the write-ahead log.
 
+use bytes::Bytes;
 use saltmarsh_types::{Block, Certificate, Decode, DecodeError, Encode, Epoch, Reader, View};
 
 use crate::VoteMessage;
@@ -24,17 +25,31 @@ impl Record {
             Self::Block(block) => (block.header.epoch, block.header.view),
         }
     }
+
+    /// Returns the end of the encoding, which is a block's payload.
+    pub fn get_suffix(&self) -> Bytes {
+        match self {
+            Self::Block(block) => block.payload.clone(),
+            _ => Bytes::new(),
+        }
+    }
+
+    /// Appends the encoding up to [`Self::get_suffix`].
+    pub fn encode_prefix(&self, output: &mut Vec<u8>) {
+        let (tag, content): (u8, &dyn Encode) = match self {
+            Self::Vote(message) => (0, message),
+            Self::Certificate(certificate) => (1, certificate),
+            Self::Block(block) => (2, &block.header),
+        };
+        output.push(tag);
+        content.encode(output);
+    }
 }
 
 impl Encode for Record {
     fn encode(&self, output: &mut Vec<u8>) {
-        let (tag, content): (u8, &dyn Encode) = match self {
-            Self::Vote(message) => (0, message),
-            Self::Certificate(certificate) => (1, certificate),
-            Self::Block(block) => (2, &**block),
-        };
-        output.push(tag);
-        content.encode(output);
+        self.encode_prefix(output);
+        output.extend_from_slice(&self.get_suffix());
     }
 }
 

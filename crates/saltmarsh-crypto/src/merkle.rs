@@ -3,10 +3,12 @@
 //! The complete subtree `(level, index)` covers the `2^level` leaves that start at
 //! `index * 2^level`. Level 0 holds the leaf hashes. Paths list siblings from leaf to root.
 
-use crate::{Digest, Sha256Backend, hash_bytes, hash_parts};
+use crate::{Digest, Sha256Backend, hash_bytes, hash_parts, parallel};
 
 const LEAF_PREFIX: u8 = 0;
 const NODE_PREFIX: u8 = 1;
+/// A worker hashes at least this many pairs of nodes, which takes about 0.1 ms.
+const MIN_CHUNK_PAIRS: usize = 2048;
 
 /// Returns `SHA-256(0x00 || leaf)`.
 pub fn hash_leaf(leaf: &[u8]) -> Digest {
@@ -15,7 +17,12 @@ pub fn hash_leaf(leaf: &[u8]) -> Digest {
 
 /// Returns [`hash_leaf`] of each element of `leaves`.
 pub fn hash_leaves(leaves: &[&[u8]]) -> Vec<Digest> {
-    Sha256Backend::detect_fastest().hash_prefixed(LEAF_PREFIX, leaves)
+    let backend = Sha256Backend::detect_fastest();
+    let hash_chunk = |chunk: &[&[u8]]| backend.hash_prefixed(LEAF_PREFIX, chunk);
+    if leaves.iter().map(|leaf| leaf.len()).sum::<usize>() < parallel::MIN_PARALLEL_BYTES {
+        return hash_chunk(leaves);
+    }
+    parallel::map_chunks(leaves, backend.get_group_length(leaves.len()), &hash_chunk)
 }
 
 /// Returns `SHA-256(0x01 || left || right)`.
@@ -26,11 +33,13 @@ pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
 /// Hashes adjacent pairs of `nodes`. An unpaired last node is promoted unchanged.
 fn compute_parents(nodes: &[Digest]) -> Vec<Digest> {
     let (pairs, unpaired) = nodes.as_chunks::<2>();
-    let bodies: Vec<_> = pairs
-        .iter()
-        .map(|pair| Digest::flatten_slice(pair))
-        .collect();
-    let mut parents = Sha256Backend::detect_fastest().hash_prefixed(NODE_PREFIX, &bodies);
+    let mut parents = parallel::map_chunks(pairs, MIN_CHUNK_PAIRS, &|pairs| {
+        let bodies: Vec<_> = pairs
+            .iter()
+            .map(|pair| Digest::flatten_slice(pair))
+            .collect();
+        Sha256Backend::detect_fastest().hash_prefixed(NODE_PREFIX, &bodies)
+    });
     parents.extend_from_slice(unpaired);
     parents
 }

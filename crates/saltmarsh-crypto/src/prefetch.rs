@@ -30,3 +30,21 @@ fn prefetch_line(address: usize) {
 #[cfg(not(target_arch = "x86_64"))]
 #[inline]
 fn prefetch_line(_address: usize) {}
+
+/// Asks Linux to back `values` with huge pages, which saves a TLB miss on most random accesses to a
+/// large array. Like a prefetch, it changes no value, and can have no effect.
+pub fn advise_huge_pages<T>(values: &[T]) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let bytes = values.as_ptr().cast::<u8>();
+    let offset = bytes.align_offset(HUGE_PAGE_BYTES);
+    let length = size_of_val(values).saturating_sub(offset) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    #[cfg(target_os = "linux")]
+    if length > 0 {
+        /// Moves the pages at once, since Linux 6.1. Otherwise a kernel thread does it over minutes.
+        const MADV_COLLAPSE: libc::c_int = 25;
+        for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE] {
+            // SAFETY: the range lies within `values`, and neither advice changes its contents.
+            unsafe { libc::madvise(bytes.add(offset).cast_mut().cast(), length, advice) };
+        }
+    }
+}

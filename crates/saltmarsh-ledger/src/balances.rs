@@ -7,6 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use saltmarsh_crypto::prefetch::advise_huge_pages;
 use saltmarsh_types::AccountId;
 
 /// Accounts per page of [`Balances::opened_pages`].
@@ -48,8 +49,10 @@ pub(crate) struct Balances {
 
 impl Balances {
     pub fn new(balances: Vec<u64>) -> Self {
+        let cells: Vec<_> = balances.into_iter().map(AtomicU64::new).collect();
+        advise_huge_pages(&cells);
         Self {
-            initial_accounts: Arc::new(balances.into_iter().map(AtomicU64::new).collect()),
+            initial_accounts: Arc::new(cells),
             opened_pages: Arc::default(),
             undo_link: Arc::default(),
         }

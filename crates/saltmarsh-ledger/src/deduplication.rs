@@ -8,7 +8,8 @@ use std::sync::Arc;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{BatchKey, DecodeError, Encode, Height, Reader};
 
-const MAX_LEAF_ENTRIES: usize = 512;
+/// A block copies each leaf that it changes, and touches the reference count of every other one.
+const MAX_LEAF_ENTRIES: usize = 2048;
 
 /// 24 bytes.
 #[derive(Clone, Copy)]

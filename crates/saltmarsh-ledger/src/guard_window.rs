@@ -1,7 +1,6 @@
 //! The recent entries of the reference logs, against which guarded batches are checked.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashMapExt, HashSet};
@@ -49,6 +48,13 @@ impl Segment {
 
 pub(crate) type BlockSegments = BTreeMap<ParticipantId, Segment>;
 
+fn count_entries(segments: &BlockSegments) -> usize {
+    segments
+        .values()
+        .map(|segment| segment.references.len())
+        .sum()
+}
+
 /// Consecutive blocks that share one hash table. A run never changes, so forks can share it.
 struct Run {
     blocks: Vec<(Height, Arc<BlockSegments>)>,
@@ -56,9 +62,31 @@ struct Run {
     entry_count: usize,
     /// The latest height of each reference of each signer. The first lookup builds it.
     heights: OnceLock<HashMap<(ParticipantId, Reference), Height>>,
+    /// The height and the start of each signer's segments, in order. The first lookup builds it.
+    starts: OnceLock<HashMap<ParticipantId, Vec<(Height, Guard)>>>,
 }
 
 impl Run {
+    /// Returns the height and the start of the first segment of `signer` above `height`.
+    fn find_start(&self, signer: ParticipantId, height: Height) -> Option<(Height, Guard)> {
+        let starts = self.starts.get_or_init(|| {
+            let mut starts = HashMap::<_, Vec<_>>::new();
+            for (height, segments) in &self.blocks {
+                for (&signer, segment) in segments.iter() {
+                    starts
+                        .entry(signer)
+                        .or_default()
+                        .push((*height, segment.start));
+                }
+            }
+            starts
+        });
+        let starts = starts.get(&signer)?;
+        starts
+            .get(starts.partition_point(|start| start.0 <= height))
+            .copied()
+    }
+
     fn find_height(&self, signer: ParticipantId, reference: Reference) -> Option<Height> {
         let heights = self.heights.get_or_init(|| {
             let mut heights = HashMap::with_capacity(self.entry_count);
@@ -80,8 +108,6 @@ impl Run {
 /// Makes the cost of a lookup independent of the number of blocks. It is derived from the segments.
 #[derive(Clone, Default)]
 pub(crate) struct WindowIndex {
-    /// The start of each segment.
-    starts: RedBlackTreeMapSync<(ParticipantId, Height), Guard>,
     /// Oldest first. The first can include blocks that have left the window. No lookup counts
     /// their entries, because a guard below such an entry is stale.
     runs: Vec<Arc<Run>>,
@@ -99,11 +125,8 @@ impl WindowIndex {
     }
 
     fn insert_latest_block(&mut self, height: Height, segments: &Arc<BlockSegments>) {
-        let (mut blocks, mut entry_count) = (vec![(height, segments.clone())], 0);
-        for (&signer, segment) in segments.iter() {
-            self.starts.insert_mut((signer, height), segment.start);
-            entry_count += segment.references.len();
-        }
+        let (mut blocks, mut entry_count) =
+            (vec![(height, segments.clone())], count_entries(segments));
         self.entry_count += entry_count;
         // Merging runs of similar sizes rehashes each entry a logarithmic number of times.
         while let Some(previous) = self.runs.pop_if(|previous| {
@@ -118,14 +141,12 @@ impl WindowIndex {
             last_height: height,
             entry_count,
             heights: OnceLock::new(),
+            starts: OnceLock::new(),
         }));
     }
 
     fn remove_oldest_block(&mut self, height: Height, segments: &BlockSegments) {
-        for (&signer, segment) in segments {
-            self.starts.remove_mut(&(signer, height));
-            self.entry_count -= segment.references.len();
-        }
+        self.entry_count -= count_entries(segments);
         self.runs.retain(|run| run.last_height > height);
     }
 }
@@ -182,15 +203,13 @@ impl GuardWindow {
         let mut position = end;
         let entries = if let Some(index) = &self.index {
             if end.height > guard.height {
-                let range = (
-                    Excluded((signer, guard.height)),
-                    Included((signer, end.height)),
-                );
-                position = index
-                    .starts
-                    .range(range)
-                    .next()
-                    .map_or(end, |(_, &start)| start);
+                let runs = index.runs.iter();
+                let first_segment = runs
+                    .skip_while(|run| run.last_height <= guard.height)
+                    .find_map(|run| run.find_start(signer, guard.height));
+                position = first_segment
+                    .filter(|(height, _)| self.blocks.contains_key(height))
+                    .map_or(end, |(_, start)| start);
             }
             UncheckedEntries::Indexed {
                 index,

@@ -4,8 +4,7 @@
 //! batch's signer has checked the log up to the guard, and the ledger checks the rest, so no
 //! reference is used twice without the signer's knowledge.
 
-use std::collections::BTreeMap;
-
+use foldhash::HashMap;
 use rpds::RedBlackTreeMapSync;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
@@ -71,14 +70,14 @@ impl ReferenceLogs {
 pub(crate) struct GuardExecutor<'a> {
     parent: &'a ReferenceLogs,
     /// The policy and the new entries of each signer in the block.
-    changes: BTreeMap<ParticipantId, (bool, Segment)>,
+    changes: HashMap<ParticipantId, (bool, Segment)>,
 }
 
 impl<'a> GuardExecutor<'a> {
     pub fn new(parent: &'a ReferenceLogs) -> Self {
         Self {
             parent,
-            changes: BTreeMap::new(),
+            changes: HashMap::default(),
         }
     }
 
@@ -130,7 +129,9 @@ impl<'a> GuardExecutor<'a> {
     /// Returns the logs after the block, which has `height` and executed under `rules`.
     pub fn finish_block(self, height: Height, rules: &ProtocolRules) -> ReferenceLogs {
         let (mut state, mut segments) = (self.parent.clone(), Vec::new());
-        for (signer, (is_guard_required, mut segment)) in self.changes {
+        let mut changes = Vec::from_iter(self.changes);
+        changes.sort_unstable_by_key(|(signer, _)| *signer);
+        for (signer, (is_guard_required, mut segment)) in changes {
             let mut log = ReferenceLog {
                 end: segment.start,
                 is_guard_required,

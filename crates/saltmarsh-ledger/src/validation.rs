@@ -11,7 +11,7 @@ use saltmarsh_types::{
     get_max_leader_state_bytes,
 };
 
-use crate::admission::{PayloadChecker, verify_signatures};
+use crate::admission::{PayloadChecker, check_signatures};
 use crate::builder::{complete_header, start_header};
 use crate::ledger::EvaluatedBlock;
 use crate::state::BlockState;
@@ -208,7 +208,7 @@ fn verify_transfer_batches(parent: &BlockState, batches: &[Batch]) -> Result<(),
 fn verify_batches(parent: &BlockState, batches: &[Batch]) -> Result<(), InvalidBlock> {
     for (batch, result) in batches
         .iter()
-        .zip(verify_signatures(parent, batches, |_| Ok(())))
+        .zip(check_signatures(parent, batches, |_| Ok(())))
     {
         let key = batch.key();
         result.map_err(|cause| InvalidBlock::InvalidBatch { key, cause })?;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use saltmarsh_types::{AccountId, Batch, MAX_BLOCK_TRANSFERS};
+use saltmarsh_crypto::parallel;
+use saltmarsh_types::{AccountId, Batch, MAX_BLOCK_TRANSFERS, Transfer};
 
 use crate::balances::{Balances, Overlay};
 
@@ -30,6 +31,41 @@ impl SlotIndex {
         self.table
             .find(self.hasher.hash_one(account), is_match)
             .copied()
+    }
+
+    /// Returns the balances that `overlays`, newest first, have for these accounts, oldest first.
+    ///
+    /// A leader runs many blocks ahead of finality, and most of their accounts are not in this block.
+    /// A Bloom filter with one hash function removes those without an unpredictable branch.
+    fn list_changes(&self, overlays: &[Arc<Overlay>]) -> Vec<(Slot, u64)> {
+        const BITS_PER_ACCOUNT: usize = 16;
+        const CHUNK_ENTRIES: usize = 256;
+        if overlays.is_empty() || self.accounts.is_empty() {
+            return Vec::new();
+        }
+        let bit_count = (BITS_PER_ACCOUNT * self.accounts.len()).next_power_of_two();
+        let get_bit_index =
+            |account: AccountId| self.hasher.hash_one(account) as usize & (bit_count - 1);
+        let mut filter = vec![0_u8; bit_count / 8];
+        for index in self.accounts.iter().copied().map(get_bit_index) {
+            filter[index / 8] |= 1 << (index % 8);
+        }
+        let (mut changes, mut candidates) = (Vec::new(), [(AccountId(0), 0); CHUNK_ENTRIES]);
+        for chunk in overlays
+            .iter()
+            .rev()
+            .flat_map(|overlay| overlay.chunks(CHUNK_ENTRIES))
+        {
+            let mut candidate_count = 0;
+            for &entry in chunk {
+                let index = get_bit_index(entry.0);
+                candidates[candidate_count] = entry;
+                candidate_count += usize::from(filter[index / 8] >> (index % 8) & 1);
+            }
+            let find_change = |&(account, balance)| Some((self.find_slot(account)?, balance));
+            changes.extend(candidates[..candidate_count].iter().filter_map(find_change));
+        }
+        changes
     }
 
     #[inline]
@@ -72,14 +108,16 @@ impl WorkingSet {
                 index.assign_slot(transfer.payee),
             ]);
         }
-        let load_balance = |&account: &AccountId| finalized_balances.load_latest(account);
-        let mut balances: Vec<u64> = index.accounts.iter().map(load_balance).collect();
-        for overlay in ancestor_overlays.iter().rev().filter(|_| receipt_count > 0) {
-            for &(account, balance) in overlay.iter() {
-                if let Some(slot) = index.find_slot(account) {
-                    balances[usize::from(slot)] = balance;
-                }
-            }
+        let load_balances = || -> Vec<u64> {
+            let load_balance = |&account: &AccountId| finalized_balances.load_latest(account);
+            index.accounts.iter().map(load_balance).collect()
+        };
+        let (mut balances, changes) =
+            parallel::join(size_of::<Transfer>() * receipt_count, load_balances, || {
+                index.list_changes(ancestor_overlays)
+            });
+        for (slot, balance) in changes {
+            balances[usize::from(slot)] = balance;
         }
         let accounts = index.accounts;
         (Self { accounts, balances }, transfer_slots)

@@ -5,14 +5,17 @@
 //! write leaves a lower number at one end of each incomplete sector, which distinguishes it from
 //! damage to a completed write. Sequence numbers start at 1.
 
-use bytes::{Buf, Bytes};
+use std::convert::Infallible;
 
-use crate::envelope::{CHECKSUM_BYTES, compute_checksum};
+use bytes::Bytes;
+
+use crate::envelope::{CHECKSUM_BYTES, compute_checksum, start_checksum};
 use crate::file_system::SECTOR_BYTES;
 
 const SEQUENCE_BYTES: usize = 8;
 const LENGTH_BYTES: usize = 8;
 const DATA_BYTES: usize = SECTOR_BYTES - 2 * SEQUENCE_BYTES - CHECKSUM_BYTES;
+const MAX_PIECE_BYTES: usize = 512 * SECTOR_BYTES;
 
 type Sector = [u8; SECTOR_BYTES];
 
@@ -51,21 +54,53 @@ impl FrameCodec {
         }
     }
 
-    /// Replaces `output` with the frame whose body is `prefix` followed by `suffix`.
-    pub fn encode_frame(self, sequence: u64, prefix: &[u8], suffix: &[u8], output: &mut Vec<u8>) {
-        let body_bytes = prefix.len() + suffix.len();
+    /// Returns the frame with `body`.
+    pub fn encode_frame(self, sequence: u64, body: &[u8]) -> Vec<u8> {
+        let mut frame = Vec::new();
+        let Ok(()) = self.encode_pieces(sequence, &[body], |piece| {
+            frame.extend_from_slice(piece);
+            Ok::<_, Infallible>(())
+        });
+        frame
+    }
+
+    /// Passes the frame whose body is the concatenation of `parts` to `write_piece`, in order. A piece
+    /// is small enough to be still in the processor's cache.
+    pub fn encode_pieces<E>(
+        self,
+        sequence: u64,
+        parts: &[&[u8]],
+        mut write_piece: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let body_bytes: usize = parts.iter().map(|part| part.len()).sum();
         let (sequence, length) = (sequence.to_be_bytes(), (body_bytes as u64).to_be_bytes());
-        let mut input = length.as_slice().chain(prefix).chain(suffix);
-        output.clear();
-        output.reserve_exact(get_frame_size(body_bytes));
-        while input.has_remaining() {
-            let mut data = [0; DATA_BYTES];
-            input.copy_to_slice(&mut data[..input.remaining().min(DATA_BYTES)]);
-            let checksum = compute_checksum(&[&self.salt, &sequence, &data]);
-            for field in [sequence.as_slice(), &data, &checksum, &sequence] {
-                output.extend_from_slice(field);
+        let (mut part, mut later_parts) = (length.as_slice(), parts.iter());
+        let initial_hasher = start_checksum(&[&self.salt, &sequence]);
+        let mut remaining_bytes = get_frame_size(body_bytes);
+        let mut piece = Vec::with_capacity(remaining_bytes.min(MAX_PIECE_BYTES));
+        while remaining_bytes > 0 {
+            piece.extend_from_slice(&sequence);
+            let data = piece.len()..piece.len() + DATA_BYTES;
+            loop {
+                let length = part.len().min(data.end - piece.len());
+                piece.extend_from_slice(part.split_off(..length).expect("length is within part"));
+                match (piece.len() < data.end).then(|| later_parts.next()) {
+                    Some(Some(next_part)) => part = next_part,
+                    _ => break,
+                }
+            }
+            piece.resize(data.end, 0);
+            let mut hasher = initial_hasher.clone();
+            hasher.update(&piece[data]);
+            piece.extend_from_slice(&hasher.finalize().to_be_bytes());
+            piece.extend_from_slice(&sequence);
+            remaining_bytes -= SECTOR_BYTES;
+            if remaining_bytes == 0 || piece.len() == MAX_PIECE_BYTES {
+                write_piece(&piece)?;
+                piece.clear();
             }
         }
+        Ok(())
     }
 
     fn verify_sector(self, sequence: u64, sector: &Sector) -> Option<&[u8]> {

@@ -5,19 +5,48 @@
 //! "Shards" in `docs/protocol.md`.
 
 use reed_solomon_simd::engine::{Engine, GF_MODULUS, GfElement, ShardsRefMut, tables};
+use saltmarsh_crypto::parallel;
 
 use super::engine::{CHUNK_BYTES, Chunk, FieldEngine};
 
 /// The same range of every shard is transformed at a time, so that the work buffer stays in the cache.
 const STRIPE_BYTES: usize = 16 * CHUNK_BYTES;
+/// Restoring a codeword of this size takes about 0.3 ms.
+const MIN_SPLIT_BYTES: usize = 2 << 20;
+
+/// One shard of a codeword, or a range of it.
+pub(super) enum ShardBuffer<'a> {
+    Known(&'a [u8]),
+    Missing(&'a mut [u8]),
+}
+
+impl ShardBuffer<'_> {
+    pub fn as_slice(&self) -> &[u8] {
+        match self {
+            Self::Known(bytes) => bytes,
+            Self::Missing(bytes) => bytes,
+        }
+    }
+
+    fn split_at(&mut self, offset: usize) -> (ShardBuffer<'_>, ShardBuffer<'_>) {
+        match self {
+            Self::Known(bytes) => {
+                let (left, right) = bytes.split_at(offset);
+                (ShardBuffer::Known(left), ShardBuffer::Known(right))
+            }
+            Self::Missing(bytes) => {
+                let (left, right) = bytes.split_at_mut(offset);
+                (ShardBuffer::Missing(left), ShardBuffer::Missing(right))
+            }
+        }
+    }
+}
 
 pub(super) struct Interpolator {
-    engine: FieldEngine,
     /// The point of each shard.
     points: Vec<usize>,
     /// The polynomial is zero from this point up to the next power of two.
     end_point: usize,
-    work: Vec<u8>,
 }
 
 impl Interpolator {
@@ -25,47 +54,70 @@ impl Interpolator {
         let parity_count = shard_count - data_shard_count;
         let first_data_point = parity_count.next_power_of_two();
         let end_point = first_data_point + data_shard_count;
+        // This builds the engine's tables, which would otherwise delay the first block.
+        FieldEngine::detect();
         Self {
-            // This builds the engine's tables, which would otherwise delay the first block.
-            engine: FieldEngine::detect(),
             points: (first_data_point..end_point)
                 .chain(0..parity_count)
                 .collect(),
             end_point,
-            work: Vec::new(),
         }
     }
 
-    /// Fills `shards`, which are all n of one even size. Exactly k of them have `is_known` set.
-    pub fn restore_shards(&mut self, shards: &mut [&mut [u8]], is_known: &[bool]) {
-        let locator = self.evaluate_locator(is_known);
-        let (point_count, shard_size) = (self.end_point.next_power_of_two(), shards[0].len());
+    /// Fills the missing ones of `shards`, which are all n of one even size. Exactly k are known.
+    pub fn restore_shards(&self, shards: &mut [ShardBuffer<'_>]) {
+        let is_known = |shard: &ShardBuffer| matches!(shard, ShardBuffer::Known(_));
+        let locator = self.evaluate_locator(&Vec::from_iter(shards.iter().map(is_known)));
+        self.restore_range(shards, &locator);
+    }
+
+    /// Halves large `shards`, so that workers can restore different stripes.
+    fn restore_range(&self, shards: &mut [ShardBuffer<'_>], locator: &[GfElement]) {
+        let shard_size = shards[0].as_slice().len();
+        if shard_size < 2 * STRIPE_BYTES || shards.len() * shard_size < MIN_SPLIT_BYTES {
+            return self.restore_stripes(shards, locator);
+        }
+        let (offset, size_bytes) = (
+            shard_size / STRIPE_BYTES / 2 * STRIPE_BYTES,
+            shards.len() * shard_size,
+        );
+        let halves = shards.iter_mut().map(|shard| shard.split_at(offset));
+        let (mut left, mut right): (Vec<_>, Vec<_>) = halves.unzip();
+        parallel::join(
+            size_bytes,
+            || self.restore_range(&mut left, locator),
+            || self.restore_range(&mut right, locator),
+        );
+    }
+
+    fn restore_stripes(&self, shards: &mut [ShardBuffer<'_>], locator: &[GfElement]) {
+        let (engine, mut buffer) = (FieldEngine::detect(), Vec::new());
+        let (point_count, shard_size) = (
+            self.end_point.next_power_of_two(),
+            shards[0].as_slice().len(),
+        );
         for start in (0..shard_size).step_by(STRIPE_BYTES) {
             let stripe = start..shard_size.min(start + STRIPE_BYTES);
             let chunk_count = stripe.len().div_ceil(CHUNK_BYTES);
-            self.work.clear();
-            self.work
-                .resize((point_count * chunk_count + 1) * CHUNK_BYTES, 0);
+            buffer.clear();
+            buffer.resize((point_count * chunk_count + 1) * CHUNK_BYTES, 0);
             // Each chunk is one cache line.
-            let padding_bytes = self.work.as_ptr().addr().wrapping_neg() % CHUNK_BYTES;
-            let chunks = self.work[padding_bytes..].as_chunks_mut().0;
+            let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % CHUNK_BYTES;
+            let chunks = buffer[padding_bytes..].as_chunks_mut().0;
             let mut work = ShardsRefMut::new(point_count, chunk_count, chunks);
             for (index, &point) in self.points.iter().enumerate() {
-                if is_known[index] {
-                    load_symbols(&shards[index][stripe.clone()], &mut work[point]);
-                    self.engine.mul(&mut work[point], locator[index]);
+                if let ShardBuffer::Known(bytes) = &shards[index] {
+                    load_symbols(&bytes[stripe.clone()], &mut work[point]);
+                    engine.mul(&mut work[point], locator[index]);
                 }
             }
-            self.engine
-                .ifft(&mut work, 0, point_count, self.end_point, 0);
-            self.engine.add_derivative(&mut work);
-            self.engine
-                .fft(&mut work, 0, point_count, self.end_point, 0);
+            engine.ifft(&mut work, 0, point_count, self.end_point, 0);
+            engine.add_derivative(&mut work);
+            engine.fft(&mut work, 0, point_count, self.end_point, 0);
             for (index, &point) in self.points.iter().enumerate() {
-                if !is_known[index] {
-                    self.engine
-                        .mul(&mut work[point], GF_MODULUS - locator[index]);
-                    store_symbols(&work[point], &mut shards[index][stripe.clone()]);
+                if let ShardBuffer::Missing(bytes) = &mut shards[index] {
+                    engine.mul(&mut work[point], GF_MODULUS - locator[index]);
+                    store_symbols(&work[point], &mut bytes[stripe.clone()]);
                 }
             }
         }

@@ -9,6 +9,7 @@ use proptest::sample::{Index, select, subsequence};
 use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 use saltmarsh_consensus::{Coder, Dispersal};
+use saltmarsh_crypto::parallel::WorkerPool;
 use saltmarsh_types::{Digest, Header, MAX_VALIDATORS, ValidatorIndex, get_max_faulty, get_quorum};
 
 use crate::fixture::build_property_config;
@@ -177,4 +178,32 @@ fn empty_payload_needs_no_shard_and_a_zero_root() {
     );
     header.shard_root = Digest([1; 32]);
     assert_eq!(coder.decode_payload(&header, &BTreeMap::new()), None);
+}
+
+#[test]
+fn workers_decode_a_large_payload_and_detect_a_changed_shard() {
+    let check_payloads = || {
+        let _workers = WorkerPool::attach(3).unwrap();
+        let payload: Vec<u8> = (0..3_000_001_u32)
+            .map(|index| (index % 251) as u8)
+            .collect();
+        for (count, indexes) in [(4, vec![0, 1]), (4, vec![1, 3]), (13, vec![2, 5, 8, 9, 12])] {
+            let mut shards = encode_shards(count, indexes.len(), &payload);
+            let header = build_header(payload.len(), &shards);
+            let mut coder = Coder::with_shard_counts(count, indexes.len());
+            let decoded = coder.decode_payload(&header, &select_shards(&shards, indexes.clone()));
+            assert!(decoded.is_some_and(|decoded| decoded == payload));
+
+            let mut changed = shards[count - 2].to_vec();
+            *changed.last_mut().unwrap() ^= 1;
+            shards[count - 2] = changed.into();
+            let header = build_header(payload.len(), &shards);
+            assert!(
+                coder
+                    .decode_payload(&header, &select_shards(&shards, indexes))
+                    .is_none()
+            );
+        }
+    };
+    std::thread::spawn(check_payloads).join().unwrap();
 }

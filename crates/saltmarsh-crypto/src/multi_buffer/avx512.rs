@@ -19,7 +19,10 @@ pub(super) fn detect_backend() -> Option<Sha256Backend> {
     is_x86_feature_detected!("avx512bw").then_some(Sha256Backend {
         name: "avx512",
         lane_count: LANE_COUNT,
-        min_total_percent: 600,
+        min_total_percent: match is_x86_feature_detected!("sha") {
+            true => 1000,
+            false => 600,
+        },
         hash_group,
     })
 }

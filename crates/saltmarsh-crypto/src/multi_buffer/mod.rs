@@ -20,7 +20,7 @@ use crate::{Digest, hash_parts};
 pub struct Sha256Backend {
     name: &'static str,
     lane_count: usize,
-    /// A group costs as much as its longest message in every lane. The library is faster unless
+    /// A group costs as much as its longest message in every lane. The next backend is faster unless
     /// the group's total size is at least this percentage of the longest message's size.
     min_total_percent: usize,
     /// Hashes 1 to `lane_count` bodies. Requires the processor features that `detect_all` checked.
@@ -51,6 +51,20 @@ impl Sha256Backend {
         Self::detect_all().next().unwrap_or(LIBRARY_BACKEND)
     }
 
+    /// Returns the fastest backend with fewer lanes.
+    fn find_narrower(self) -> Self {
+        let narrower = Self::detect_all().find(|other| other.lane_count < self.lane_count);
+        narrower.unwrap_or(LIBRARY_BACKEND)
+    }
+
+    /// Returns how many of `body_count` bodies of one size are hashed at once.
+    pub(crate) fn get_group_length(self, body_count: usize) -> usize {
+        match 100 * body_count >= self.min_total_percent {
+            true => self.lane_count,
+            false => self.find_narrower().get_group_length(body_count),
+        }
+    }
+
     pub fn name(self) -> &'static str {
         self.name
     }
@@ -64,7 +78,7 @@ impl Sha256Backend {
         {
             let total_block_count: usize = group.iter().map(|body| count_blocks(body)).sum();
             if 100 * total_block_count < self.min_total_percent * count_max_blocks(group) {
-                hash_sequentially(prefix, group, output);
+                output.copy_from_slice(&self.find_narrower().hash_prefixed(prefix, group));
             } else {
                 // SAFETY: a backend is constructed only after its features are detected.
                 unsafe { (self.hash_group)(prefix, group, output) };

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use saltmarsh_consensus::Record;
 use saltmarsh_storage::{StorageError, Wal};
-use saltmarsh_types::Encode;
 
 use crate::get_retention_key;
 
@@ -81,9 +80,12 @@ impl LogWriter {
             )
         };
         for record in &records {
-            wal.append(get_retention_key(record.get_position()), |output| {
-                record.encode(output)
-            });
+            let key = get_retention_key(record.get_position());
+            wal.append_with_suffix(
+                key,
+                |output| record.encode_prefix(output),
+                record.get_suffix(),
+            );
         }
         wal.sync()?;
         Ok(CompletedSync {

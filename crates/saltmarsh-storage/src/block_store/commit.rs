@@ -291,8 +291,7 @@ impl CommitFiles {
         };
         let envelope =
             directory.encode_with_version(COMMIT_TAG, self.format_version, &record.to_bytes());
-        let mut frame = Vec::new();
-        FrameCodec::new(&[COMMIT_TAG]).encode_frame(self.next_sequence, &envelope, &[], &mut frame);
+        let frame = FrameCodec::new(&[COMMIT_TAG]).encode_frame(self.next_sequence, &envelope);
         (COMMIT_PATHS[self.next_sequence as usize % 2], frame)
     }
 

@@ -1,5 +1,7 @@
 //! The WAL's manifest and the body of its frames.
 
+use std::mem;
+
 use bytes::Bytes;
 use saltmarsh_types::codec::{write_list, write_varint};
 use saltmarsh_types::{Decode, DecodeError, Digest, Encode, Reader, impl_struct_codec};
@@ -10,6 +12,8 @@ pub(super) const MANIFEST_PATH: &str = "wal/manifest";
 const MAX_FILE_COUNT: usize = 1 << 24;
 /// Largest decoded file ID, so that allocating further IDs cannot overflow.
 const MAX_FILE_ID: u64 = u64::MAX / 2;
+/// Largest capacity that a [`RecordBuffer`] keeps between syncs. It holds a vote with the largest shard.
+const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct FileEntry {
@@ -102,20 +106,54 @@ pub(super) struct Record {
     pub contents: Bytes,
 }
 
-/// Appends a record to `output` and returns the size of its contents.
-pub(super) fn encode_record(
-    output: &mut Vec<u8>,
-    retention_key: u128,
-    encode: impl FnOnce(&mut Vec<u8>),
-) -> usize {
-    retention_key.encode(output);
-    let length_offset = output.len();
-    0u32.encode(output);
-    let contents_offset = output.len();
-    encode(output);
-    let length = output.len() - contents_offset;
-    output[length_offset..contents_offset].copy_from_slice(&(length as u32).to_be_bytes());
-    length
+/// The encoded records of a frame. It shares their large suffixes instead of copying them.
+#[derive(Default)]
+pub(super) struct RecordBuffer {
+    bytes: Vec<u8>,
+    /// Each with the offset in `bytes` at which it belongs.
+    suffixes: Vec<(usize, Bytes)>,
+}
+
+impl RecordBuffer {
+    /// Appends the record whose contents are the output of `encode` and then `suffix`. Returns their size.
+    pub fn push_record(
+        &mut self,
+        retention_key: u128,
+        encode: impl FnOnce(&mut Vec<u8>),
+        suffix: Bytes,
+    ) -> usize {
+        let output = &mut self.bytes;
+        retention_key.encode(output);
+        let length_offset = output.len();
+        0u32.encode(output);
+        let contents_offset = output.len();
+        encode(output);
+        let length = output.len() - contents_offset + suffix.len();
+        output[length_offset..contents_offset].copy_from_slice(&(length as u32).to_be_bytes());
+        self.suffixes.push((output.len(), suffix));
+        length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.suffixes.is_empty()
+    }
+
+    /// Returns the parts of the encoding, in order.
+    pub fn list_parts(&self) -> impl Iterator<Item = &[u8]> {
+        let mut start_offset = 0;
+        self.suffixes.iter().flat_map(move |(offset, suffix)| {
+            [
+                &self.bytes[mem::replace(&mut start_offset, *offset)..*offset],
+                suffix,
+            ]
+        })
+    }
+
+    pub fn clear(&mut self) {
+        self.suffixes.clear();
+        self.bytes.clear();
+        self.bytes.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+    }
 }
 
 pub(super) fn decode_frame_body(body: Bytes) -> Result<(FrameHeader, Vec<Record>), DecodeError> {
@@ -141,12 +179,14 @@ mod tests {
     use crate::decoder_testing::check_mutations;
 
     fn encode_frame_body(header: &FrameHeader, records: &[Record]) -> Vec<u8> {
-        let mut body = header.to_bytes();
+        let mut buffer = RecordBuffer::default();
         for record in records {
-            encode_record(&mut body, record.retention_key, |output| {
-                output.extend_from_slice(&record.contents)
-            });
+            let (prefix, suffix) = record.contents.split_at(record.contents.len() / 2);
+            let encode = |output: &mut Vec<u8>| output.extend_from_slice(prefix);
+            buffer.push_record(record.retention_key, encode, Bytes::copy_from_slice(suffix));
         }
+        let mut body = header.to_bytes();
+        body.extend(buffer.list_parts().flatten());
         body
     }
 

@@ -146,9 +146,8 @@ impl Wal {
             next_sequence: 1,
             releaser: WalReleaser::default(),
             discarded_key: None,
-            unsynced_records: Vec::new(),
+            unsynced_records: Default::default(),
             max_unsynced_key: None,
-            frame_buffer: Vec::new(),
         };
         let (manifest, is_outdated) = wal.read_manifest()?;
         let (files, integrity) = wal.scan_files(&manifest.files)?;

@@ -434,3 +434,34 @@ fn unreleased_records_keep_only_one_file_open() {
         assert_eq!(count_open_files(), 1);
     }
 }
+
+#[test]
+fn frame_of_several_writes_is_whole_or_absent_after_every_fault() {
+    let suffix = Bytes::from_iter((0..600_000_u32).map(|index| (index % 251) as u8));
+    let expected = [
+        b"vote".to_vec(),
+        [b"header", &suffix[..]].concat(),
+        b"certificate".to_vec(),
+    ];
+    inject_every_fault(
+        &create_wal(),
+        |file_system, is_synced: &mut bool| {
+            let (mut wal, _) = open_wal(file_system)?;
+            wal.append(1, |output| output.extend_from_slice(b"vote"));
+            wal.append_with_suffix(
+                1,
+                |output| output.extend_from_slice(b"header"),
+                suffix.clone(),
+            );
+            write_record(&mut wal, 1, b"certificate")?;
+            *is_synced = true;
+            Ok(())
+        },
+        |file_system| drop(open_wal(file_system)),
+        |file_system, is_synced| {
+            let (wal, records) = open_wal(file_system).unwrap();
+            assert!(!wal.is_lost());
+            assert!(records == expected || (records.is_empty() && !is_synced));
+        },
+    );
+}
