@@ -97,7 +97,9 @@ pub struct ApiConfig {
     pub require_hybrid_key_exchange: bool,
     /// Bound on the memory of all connections, requests and bodies together.
     pub max_memory_bytes: Option<usize>,
-    pub worker_threads: Option<usize>,
+    /// Threads that serve connections. One costs the least CPU time per streamed batch, and more help
+    /// only above 14,000 single requests per second. See `journal/batch-streams.md`.
+    pub worker_threads: usize,
     /// Threads that build proofs and read the disk.
     pub blocking_threads: usize,
     pub max_connections: Option<usize>,
@@ -123,7 +125,7 @@ impl Default for ApiConfig {
             access_tokens_file: None,
             require_hybrid_key_exchange: true,
             max_memory_bytes: None,
-            worker_threads: None,
+            worker_threads: 1,
             blocking_threads: 2,
             max_connections: None,
             max_connections_per_address: None,
@@ -328,11 +330,7 @@ impl NodeConfig {
     pub fn validate(&self) -> Result<()> {
         let api = &self.api;
         let bounded_values = [
-            (
-                "api.worker_threads",
-                api.worker_threads.unwrap_or(1) as u64,
-                256,
-            ),
+            ("api.worker_threads", api.worker_threads as u64, 256),
             ("api.blocking_threads", api.blocking_threads as u64, 256),
             (
                 "api.max_connections_per_address",

@@ -17,9 +17,6 @@ const MEMORY_BYTES_PER_CONNECTION: usize = 1 << 20;
 const API_MEMORY_DIVISOR: usize = 3;
 /// One address gets this fraction of all connections, because a proxy represents many clients.
 const ADDRESS_SHARE_DIVISOR: usize = 4;
-const CORES_PER_API_THREAD: usize = 4;
-/// The payload rate that one API thread can admit as batches of one transfer.
-const BYTES_PER_S_PER_API_THREAD: u64 = 25_000_000;
 /// The cache holds the payloads of this time, for which feeds and proofs are most frequent.
 const CACHED_DURATION_S: u64 = 2;
 const CACHE_MEMORY_DIVISOR: usize = 32;
@@ -27,7 +24,6 @@ const CACHE_MEMORY_DIVISOR: usize = 32;
 /// What the process may use.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Machine {
-    core_count: usize,
     memory_bytes: usize,
 }
 
@@ -40,7 +36,6 @@ impl Machine {
             .ok()
             .and_then(|text| text.trim().parse().ok());
         Self {
-            core_count: std::thread::available_parallelism().map_or(1, usize::from),
             memory_bytes: physical_bytes.min(container_bytes.unwrap_or(usize::MAX)),
         }
     }
@@ -50,18 +45,12 @@ impl Machine {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct ApiLimits {
     pub max_memory_bytes: usize,
-    pub worker_threads: usize,
     pub max_connections: usize,
     pub max_connections_per_address: usize,
 }
 
 impl ApiConfig {
-    pub(crate) fn derive_limits(
-        &self,
-        machine: Machine,
-        parameters: &Parameters,
-        participant_count: usize,
-    ) -> ApiLimits {
+    pub(crate) fn derive_limits(&self, machine: Machine, participant_count: usize) -> ApiLimits {
         let needed_count = (CONNECTIONS_PER_PARTICIPANT * participant_count)
             .clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_memory_bytes = self.max_memory_bytes.unwrap_or_else(|| {
@@ -72,13 +61,8 @@ impl ApiConfig {
         let max_connections = self
             .max_connections
             .unwrap_or(needed_count.min(max_memory_bytes / MEMORY_BYTES_PER_CONNECTION));
-        let needed_thread_count = parameters
-            .max_payload_bytes_per_s
-            .div_ceil(BYTES_PER_S_PER_API_THREAD) as usize;
-        let thread_count = needed_thread_count.min(machine.core_count / CORES_PER_API_THREAD);
         ApiLimits {
             max_memory_bytes,
-            worker_threads: self.worker_threads.unwrap_or(thread_count.max(1)),
             max_connections,
             max_connections_per_address: self
                 .max_connections_per_address
@@ -106,25 +90,22 @@ mod tests {
     #[test]
     fn limits_follow_the_machine_and_the_network() {
         let fast = Some(Profile::HighThroughput);
-        // Memory in MiB, threads, connections, connections per address, and the cache in MB.
-        for (core_count, memory_gib, profile, participant_count, expected) in [
-            (32, 128, None, 3, [1024, 1, 1024, 256, 20]),
-            (4, 16, fast, 2000, [5461, 1, 5461, 1365, 200]),
-            (32, 128, fast, 2000, [8000, 4, 8000, 2000, 200]),
-            (32, 128, None, 100_000, [16_384, 1, 16_384, 4096, 20]),
-            (1, 1, fast, 2000, [1024, 1, 1024, 256, 33]),
+        // Memory in MiB, connections, connections per address, and the cache in MB.
+        for (memory_gib, profile, participant_count, expected) in [
+            (128, None, 3, [1024, 1024, 256, 20]),
+            (16, fast, 2000, [5461, 5461, 1365, 200]),
+            (128, fast, 2000, [8000, 8000, 2000, 200]),
+            (128, None, 100_000, [16_384, 16_384, 4096, 20]),
+            (1, fast, 2000, [1024, 1024, 256, 33]),
         ] {
             let machine = Machine {
-                core_count,
                 memory_bytes: memory_gib << 30,
             };
             let parameters = Parameters::default()
                 .apply_profile(profile, saltmarsh_types::ProtocolVersion::LATEST);
-            let limits =
-                ApiConfig::default().derive_limits(machine, &parameters, participant_count);
+            let limits = ApiConfig::default().derive_limits(machine, participant_count);
             let actual = [
                 limits.max_memory_bytes >> 20,
-                limits.worker_threads,
                 limits.max_connections,
                 limits.max_connections_per_address,
                 StorageConfig::default().derive_cache_bytes(machine, &parameters) / 1_000_000,
@@ -135,15 +116,14 @@ mod tests {
 
     #[test]
     fn configured_keys_override_the_derived_limits() {
-        let text = "max_memory_bytes = 268435456\nworker_threads = 3\nmax_connections = 8";
+        let text = "max_memory_bytes = 268435456\nmax_connections = 8";
         let config: ApiConfig = toml::from_str(text).unwrap();
         let expected = ApiLimits {
             max_memory_bytes: 256 << 20,
-            worker_threads: 3,
             max_connections: 8,
             max_connections_per_address: 256,
         };
-        let limits = config.derive_limits(Machine::detect(), &Parameters::default(), 2000);
+        let limits = config.derive_limits(Machine::detect(), 2000);
         assert_eq!(limits, expected);
     }
 }

@@ -9,7 +9,7 @@ mod response_body;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use socket2::{Domain, Socket, Type};
@@ -135,14 +135,18 @@ fn run_runtime(
     descriptors: ApiDescriptors,
     acceptor: SharedAcceptor,
 ) -> io::Result<()> {
-    let (node, limits) = (&api.node, &api.node.api_limits);
-    let mut builder = match limits.worker_threads {
+    let (node, config) = (&api.node, &api.node.config.api);
+    let mut builder = match config.worker_threads {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
     let runtime = builder
-        .worker_threads(limits.worker_threads)
+        .worker_threads(config.worker_threads)
         .thread_name("api-io")
+        .on_thread_park({
+            let api = api.clone();
+            move || thread::sleep(api.admission_queue.take_pause(Instant::now()))
+        })
         .enable_all()
         .build()?;
     let table = ConnectionTable::new(get_connection_limits(node, descriptors));

@@ -1,21 +1,29 @@
-//! Joins the few batches of many streams, so that their signatures are verified together.
+//! Joins the batches that streams receive in one round of the runtime, and makes the rounds longer.
 //!
-//! A verification of eight signatures takes little longer than that of one. Each admission also
-//! wakes the relay's thread.
+//! Eight signatures take little longer to verify than one, and each admission wakes the relay's
+//! thread. While batches arrive, the API thread therefore pauses before it polls its sockets again.
+//! See `journal/batch-streams.md`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use saltmarsh_types::Batch;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
 
-/// The pause after an admission, during which the queue fills. An idle queue adds no delay.
-const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
+/// The least time between the ends of two pauses. Every request can wait this long.
+const POLL_INTERVAL: Duration = Duration::from_millis(4);
+
+#[derive(Default)]
+struct Pacing {
+    /// Since the latest pause.
+    has_admitted: bool,
+    resumed_at: Option<Instant>,
+}
 
 pub struct AdmissionQueue<R> {
     groups: Mutex<Vec<Group<R>>>,
     wake: Notify,
+    pacing: Mutex<Pacing>,
 }
 
 struct Group<R> {
@@ -28,6 +36,7 @@ impl<R> AdmissionQueue<R> {
         Self {
             groups: Mutex::default(),
             wake: Notify::new(),
+            pacing: Mutex::default(),
         }
     }
 
@@ -37,6 +46,19 @@ impl<R> AdmissionQueue<R> {
         self.groups.lock().push(Group { batches, sender });
         self.wake.notify_one();
         receiver
+    }
+
+    /// Returns how long the thread, which has no work at `now`, sleeps before it polls its sockets.
+    pub fn take_pause(&self, now: Instant) -> Duration {
+        let mut pacing = self.pacing.lock();
+        if !std::mem::take(&mut pacing.has_admitted) {
+            return Duration::ZERO;
+        }
+        let resume_at = pacing.resumed_at.map_or(now, |time| {
+            (time + POLL_INTERVAL).clamp(now, now + POLL_INTERVAL)
+        });
+        pacing.resumed_at = Some(resume_at);
+        resume_at - now
     }
 
     /// Passes the queued batches to `admit_batches`, which returns one result each. It never returns.
@@ -54,7 +76,7 @@ impl<R> AdmissionQueue<R> {
                 // The stream may have ended.
                 let _ = group.sender.send(group_results);
             }
-            sleep(ADMISSION_INTERVAL).await;
+            self.pacing.lock().has_admitted = true;
         }
     }
 }
@@ -63,12 +85,11 @@ impl<R> AdmissionQueue<R> {
 mod tests {
     use saltmarsh_types::ParticipantId;
     use saltmarsh_types::testing::{TestConfig, TestNetwork, build_batch_id, build_transfer};
-    use tokio::time::Instant;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn first_group_is_admitted_at_once_and_later_ones_together() {
+    #[tokio::test]
+    async fn groups_of_one_round_are_admitted_together_and_only_frequent_ones_cause_a_pause() {
         let network = TestNetwork::new(&TestConfig::default());
         let queue = AdmissionQueue::new();
         let push_amounts = |amounts: &[u64]| {
@@ -84,12 +105,19 @@ mod tests {
         });
         let check_results = async {
             let started_at = Instant::now();
+            let take_pause_ms = |time_ms| {
+                queue
+                    .take_pause(started_at + Duration::from_millis(time_ms))
+                    .as_millis()
+            };
             assert_eq!(push_amounts(&[1]).await.unwrap(), [(1, 1)]);
-            assert_eq!(started_at.elapsed(), Duration::ZERO);
+            assert_eq!(take_pause_ms(0), 0);
             let second = push_amounts(&[2, 3]);
-            sleep(ADMISSION_INTERVAL / 2).await;
             assert_eq!(push_amounts(&[4]).await.unwrap(), [(4, 3)]);
             assert_eq!(second.await.unwrap(), [(2, 3), (3, 3)]);
+            assert_eq!([1, 4].map(take_pause_ms), [3, 0]);
+            push_amounts(&[5]).await.unwrap();
+            assert_eq!(take_pause_ms(9), 0);
         };
         tokio::select! {
             () = admissions => unreachable!("the loop never returns"),

@@ -20,7 +20,7 @@ use crate::api::services::context::RequestContext;
 use crate::api::state::STREAMED_BATCH_MEMORY_BYTES;
 use crate::api::state::capacity::Permit;
 
-/// The bounds of one step. Its decoded batches are not reserved, and other clients wait for it.
+/// The bounds of one step. Other clients wait for it.
 const MAX_GROUP_BATCHES: usize = 128;
 const MAX_GROUP_BYTES: usize = 128 << 10;
 

@@ -29,9 +29,6 @@ use super::context::RequestContext;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::state::batch_waiters::{Events, Inclusion, Subscription};
 
-/// A smaller group joins those of other streams, unless it has many bytes.
-const MIN_DIRECT_BATCHES: usize = 8;
-const MIN_DIRECT_BYTES: usize = 16 << 10;
 const MAX_RUNNING_LOOKUPS: usize = 16;
 /// The memory of a running lookup's task.
 const LOOKUP_MEMORY_BYTES: usize = 4 << 10;
@@ -170,6 +167,7 @@ impl BatchStream<'_> {
             .input
             .read_during(submit_group(context, &batches))
             .await;
+        let results = results.unwrap_or_else(|error| vec![Err(error); batches.len()]);
         let mut waiters = Vec::with_capacity(batches.len());
         for ((batch, (sequence, is_copy)), result) in batches.iter().zip(positions).zip(results) {
             match result {
@@ -376,20 +374,24 @@ fn decode_batch(context: &RequestContext, encoding: Bytes) -> ApiResult<Batch> {
 }
 
 /// Returns the results of [`admit_batches`].
-async fn submit_group(context: &RequestContext, batches: &[Batch]) -> Vec<ApiResult<bool>> {
-    let byte_count: usize = batches.iter().map(Batch::compute_memory_bytes).sum();
-    let results = if batches.iter().any(is_slow_to_verify) {
-        let (node, batches) = (context.api.node.clone(), batches.to_vec());
-        context
+async fn submit_group(
+    context: &RequestContext,
+    batches: &[Batch],
+) -> ApiResult<Vec<ApiResult<bool>>> {
+    let decoded_bytes = batches
+        .iter()
+        .map(|batch| size_of_val(batch.transfers()))
+        .sum();
+    let _permit = context.reserve_memory(decoded_bytes)?;
+    let batches = batches.to_vec();
+    if batches.iter().any(is_slow_to_verify) {
+        let node = context.api.node.clone();
+        return context
             .run_task(true, move || Ok(admit_batches(&node, &batches)))
-            .await
-    } else if batches.len() >= MIN_DIRECT_BATCHES || byte_count >= MIN_DIRECT_BYTES {
-        Ok(admit_batches(context.node(), batches))
-    } else {
-        let receiver = context.api.admission_queue.push_batches(batches.to_vec());
-        receiver
-            .await
-            .map_err(|error| ApiError::new(ErrorCode::NotReady, error))
-    };
-    results.unwrap_or_else(|error| vec![Err(error); batches.len()])
+            .await;
+    }
+    let receiver = context.api.admission_queue.push_batches(batches);
+    receiver
+        .await
+        .map_err(|error| ApiError::new(ErrorCode::NotReady, error))
 }
