@@ -10,9 +10,8 @@ use super::{Acknowledgement, Frame, FrameError};
 use crate::{BatchResponse, ErrorResponse};
 
 const BATCH_KIND: u8 = 0;
-const COPY_KIND: u8 = 1;
-const PROBE_KIND: u8 = 2;
-const SET_CERTIFICATES_KIND: u8 = 3;
+const PROBE_KIND: u8 = 1;
+const SET_CERTIFICATES_KIND: u8 = 2;
 
 const PROGRESS_KIND: u8 = 0;
 const REFUSAL_KIND: u8 = 1;
@@ -25,8 +24,6 @@ const END_KIND: u8 = 5;
 pub enum RequestFrame {
     /// An encoded batch. Its one answer is a refusal, an acknowledgement or a status.
     Batch(Bytes),
-    /// An encoded batch that is answered only if it is refused. It has a sequence number too.
-    Copy(Bytes),
     /// Asks for a [`Progress`] that covers all earlier batches.
     Probe,
     /// Switches [`ResponseFrame::Certificate`] on or off. It starts on, and has no effect in a
@@ -37,7 +34,13 @@ pub enum RequestFrame {
 impl FrameError {
     /// Whether the frame, if it is part of a request, has a sequence number.
     pub fn is_oversized_batch(&self) -> bool {
-        matches!(self, Self::TooLarge { kind, .. } if [BATCH_KIND, COPY_KIND].contains(kind))
+        matches!(
+            self,
+            Self::TooLarge {
+                kind: BATCH_KIND,
+                ..
+            }
+        )
     }
 }
 
@@ -45,7 +48,6 @@ impl Frame for RequestFrame {
     fn encode_payload(&self, output: &mut Vec<u8>) -> u8 {
         let (kind, payload) = match self {
             Self::Batch(encoding) => (BATCH_KIND, &encoding[..]),
-            Self::Copy(encoding) => (COPY_KIND, &encoding[..]),
             Self::Probe => (PROBE_KIND, &[][..]),
             Self::SetCertificates(is_on) => (SET_CERTIFICATES_KIND, &[u8::from(*is_on)][..]),
         };
@@ -56,7 +58,6 @@ impl Frame for RequestFrame {
     fn decode_payload(kind: u8, reader: &mut Reader) -> Result<Self, DecodeError> {
         match kind {
             BATCH_KIND => read_remainder(reader).map(Self::Batch),
-            COPY_KIND => read_remainder(reader).map(Self::Copy),
             PROBE_KIND => Ok(Self::Probe),
             SET_CERTIFICATES_KIND => reader.read().map(Self::SetCertificates),
             _ => Err(DecodeError::unsupported("frame kind", kind)),

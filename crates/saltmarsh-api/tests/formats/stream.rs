@@ -118,7 +118,7 @@ fn oversized_batch_fails_alone_in_chunks_of_any_size() {
         RequestFrame::Batch(vec![1; MAX_PAYLOAD_BYTES].into()),
         RequestFrame::Batch(vec![2; MAX_PAYLOAD_BYTES + 1].into()),
         RequestFrame::Probe,
-        RequestFrame::Copy(vec![3; 10].into()),
+        RequestFrame::Batch(vec![3; 10].into()),
         RequestFrame::SetCertificates(false),
     ];
     let input = encode_frames(&frames);

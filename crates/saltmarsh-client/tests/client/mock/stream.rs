@@ -136,7 +136,6 @@ impl Stream {
             while let Some(frame) = decoder.next_frame().unwrap() {
                 match frame {
                     RequestFrame::Batch(encoding) => self.receive_batch(encoding),
-                    RequestFrame::Copy(_) => panic!("the SDK expects an answer to each batch"),
                     RequestFrame::Probe => self.send_progress(),
                     RequestFrame::SetCertificates(is_on) => self.attaches_certificates = is_on,
                 }

@@ -56,7 +56,7 @@ impl Transcript {
         let mut output = Vec::new();
         for frame in frames {
             frame.write_frame(&mut output);
-            if let RequestFrame::Batch(encoding) | RequestFrame::Copy(encoding) = frame {
+            if let RequestFrame::Batch(encoding) = frame {
                 self.batches.push(Batch::from_bytes(encoding.clone()).ok());
             }
         }

@@ -145,20 +145,6 @@ async fn repeated_conflicting_and_expired_batches_get_the_status_of_a_single_req
 }
 
 #[tokio::test]
-async fn copy_executes_without_an_answer() {
-    let cluster = TestCluster::start(1, |_| {}).await;
-    let (endpoint, batch) = (cluster.get_endpoint(0), cluster.sign_batch(&[(0, 10, 5)]));
-    let frames = [batch.encoding().clone(), "junk".into()].map(RequestFrame::Copy);
-    let transcript = post_frames(&cluster, &endpoint, &frames).await;
-    assert_eq!(Vec::from_iter(transcript.answers.into_keys()), [1]);
-    assert_eq!(transcript.progress.unwrap().batch_count, 2);
-    wait_until("the copy is final", async || {
-        endpoint.get_balance(10).await == INITIAL_BALANCE + 5
-    })
-    .await;
-}
-
-#[tokio::test]
 async fn streams_of_one_session_share_each_certificate() {
     let cluster = TestCluster::start(1, |_| {}).await;
     let (address, batches) = (

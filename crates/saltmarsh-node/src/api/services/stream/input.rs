@@ -24,19 +24,14 @@ use crate::api::state::capacity::Permit;
 const MAX_GROUP_BATCHES: usize = 128;
 const MAX_GROUP_BYTES: usize = 128 << 10;
 
-pub struct ReceivedBatch {
-    pub encoding: Bytes,
-    pub is_copy: bool,
-}
-
 enum QueueItem {
-    Batch(ReceivedBatch),
+    Batch(Bytes),
     Refusal(u32, ApiError),
 }
 
 /// The next step. Its batches have consecutive sequence numbers, which follow those of the previous.
 pub enum Input {
-    Batches(Vec<ReceivedBatch>),
+    Batches(Vec<Bytes>),
     /// With the number of batches.
     Refusal(u32, ApiError),
     Probe,
@@ -129,7 +124,7 @@ impl StreamInput {
             let is_next = |item: &mut _| batches.is_empty() || matches!(item, QueueItem::Batch(_));
             match self.queue.pop_front_if(is_next) {
                 Some(QueueItem::Batch(batch)) => {
-                    group_bytes += batch.encoding.len();
+                    group_bytes += batch.len();
                     batches.push(batch);
                 }
                 Some(QueueItem::Refusal(count, error)) => {
@@ -170,10 +165,9 @@ impl StreamInput {
         self.decoder.push(chunk);
         let mut batches = Vec::new();
         let result = loop {
-            let (encoding, is_copy) = match self.decoder.next_frame() {
+            let encoding = match self.decoder.next_frame() {
                 Ok(None) => break Ok(()),
-                Ok(Some(RequestFrame::Batch(encoding))) => (encoding, false),
-                Ok(Some(RequestFrame::Copy(encoding))) => (encoding, true),
+                Ok(Some(RequestFrame::Batch(encoding))) => encoding,
                 Ok(Some(RequestFrame::Probe)) => {
                     let count = self.received_count + batches.len() as u64;
                     self.probes.get_or_insert((count, count)).1 = count;
@@ -192,7 +186,7 @@ impl StreamInput {
                 Err(error) => break Err(ApiError::new(ErrorCode::InvalidRequest, error)),
             };
             self.frame_started_at = None;
-            batches.push(ReceivedBatch { encoding, is_copy });
+            batches.push(encoding);
         };
         self.frame_started_at = match self.decoder.is_at_frame_boundary() {
             true => None,
@@ -207,8 +201,8 @@ impl StreamInput {
         result.and(reservation)
     }
 
-    fn enqueue_batches(&mut self, batches: Vec<ReceivedBatch>) {
-        let byte_count: usize = batches.iter().map(|batch| batch.encoding.len()).sum();
+    fn enqueue_batches(&mut self, batches: Vec<Bytes>) {
+        let byte_count: usize = batches.iter().map(Bytes::len).sum();
         let previous_count = self.batch_permit.get_count();
         let reservation = self.batch_permit.add_units(batches.len()).and_then(|()| {
             let overhead_bytes = batches.len() * STREAMED_BATCH_MEMORY_BYTES;
@@ -222,10 +216,10 @@ impl StreamInput {
         self.queued_count += batches.len();
         self.queued_bytes += byte_count;
         // A slice would retain the whole chunk for as long as the mempool holds the batch.
-        self.queue.extend(batches.into_iter().map(|batch| {
-            let encoding = Bytes::copy_from_slice(&batch.encoding);
-            QueueItem::Batch(ReceivedBatch { encoding, ..batch })
-        }));
+        let copies = batches
+            .iter()
+            .map(|encoding| Bytes::copy_from_slice(encoding));
+        self.queue.extend(copies.map(QueueItem::Batch));
     }
 
     fn enqueue_refusal(&mut self, count: u32, error: ApiError) {

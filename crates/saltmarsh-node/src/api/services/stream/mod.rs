@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use self::answers::{Lookup, SentBatch, build_block_answer};
-use self::input::{Input, ReceivedBatch, StreamInput};
+use self::input::{Input, StreamInput};
 use self::output::StreamOutput;
 use super::admission::{admit_batches, is_slow_to_verify};
 use super::batch_status::{EncodedStatus, QUORUM_LOSS_TIMEOUT, can_change_soon};
@@ -145,17 +145,17 @@ impl BatchStream<'_> {
         Ok(())
     }
 
-    async fn admit_group(&mut self, group: Vec<ReceivedBatch>) -> ApiResult<()> {
+    async fn admit_group(&mut self, group: Vec<Bytes>) -> ApiResult<()> {
         let (context, received_at) = (self.context, Instant::now());
         let checked_height = context.get_reader()?.height();
         let mut batches = Vec::with_capacity(group.len());
-        let mut positions = Vec::with_capacity(group.len());
-        for (sequence, received) in (self.batch_count..).zip(group) {
+        let mut sequences = Vec::with_capacity(group.len());
+        for (sequence, encoding) in (self.batch_count..).zip(group) {
             self.batch_count += 1;
-            match decode_batch(context, received.encoding) {
+            match decode_batch(context, encoding) {
                 Ok(batch) => {
                     batches.push(batch);
-                    positions.push((sequence, received.is_copy));
+                    sequences.push(sequence);
                 }
                 Err(error) => self.output.write_refusal(sequence, 1, error),
             }
@@ -169,10 +169,9 @@ impl BatchStream<'_> {
             .await;
         let results = results.unwrap_or_else(|error| vec![Err(error); batches.len()]);
         let mut waiters = Vec::with_capacity(batches.len());
-        for ((batch, (sequence, is_copy)), result) in batches.iter().zip(positions).zip(results) {
+        for ((batch, sequence), result) in batches.iter().zip(sequences).zip(results) {
             match result {
                 Err(error) => self.output.write_refusal(sequence, 1, error),
-                Ok(_) if is_copy => {}
                 Ok(true) => {
                     waiters.push((sequence, batch.key(), SentBatch::new(batch, received_at)))
                 }
