@@ -62,6 +62,8 @@ pub(super) struct FairnessMonitor {
     backlogs: BTreeMap<ParticipantId, Backlog>,
     /// The time for which a fair leader can have queued the batches of each participant that the latest block omits.
     queueing_times: BTreeMap<ParticipantId, Duration>,
+    /// Each participant's cost in the latest block, if it omits a due batch.
+    latest_costs: HashMap<ParticipantId, usize>,
 }
 
 impl FairnessMonitor {
@@ -86,15 +88,29 @@ impl FairnessMonitor {
         backlogs.map(|backlog| backlog.verified.batch())
     }
 
+    /// Credits the latest block when its child arrives, because the rate depends on how long it takes.
+    pub fn credit_latest_block(&mut self, get_rate: impl Fn(usize) -> RateLimit) {
+        let costs = std::mem::take(&mut self.latest_costs);
+        let block_time = get_rate(0).get_duration(costs.values().sum());
+        let service_times = BTreeMap::from_iter(self.backlogs.iter_mut().map(|(&id, backlog)| {
+            (
+                id,
+                backlog.record_service(&costs, get_rate(backlog.largest_cost)),
+            )
+        }));
+        for (participant, time) in &mut self.queueing_times {
+            *time += *service_times.get(participant).unwrap_or(&block_time);
+        }
+    }
+
     /// Records a block of `batches` that arrived at `time` without the due batches `omitted`. The participants
-    /// in `wronged` get no queueing time, because only a leader that obeys the rules can claim that they had to wait.
+    /// in `withheld` get no queueing time, because only a leader that obeys the rules can claim that they had to wait.
     pub fn record_block(
         &mut self,
         time: Duration,
         batches: &[Batch],
         omitted: &[&Delivery],
-        wronged: &BTreeSet<ParticipantId>,
-        get_rate: impl Fn(usize) -> RateLimit,
+        withheld: &BTreeSet<ParticipantId>,
     ) {
         let mut waiting: BTreeMap<ParticipantId, Vec<&Delivery>> = BTreeMap::new();
         for delivery in omitted {
@@ -102,28 +118,16 @@ impl FairnessMonitor {
             waiting.entry(participant).or_default().push(delivery);
         }
         self.update_backlogs(time, &waiting);
-        if waiting.is_empty() {
-            return self.queueing_times.clear();
-        }
-        let mut costs: HashMap<ParticipantId, usize> = HashMap::default();
-        for batch in batches {
-            *costs.entry(batch.key().participant).or_default() += get_cost(batch);
-        }
-        let block_time = get_rate(0).get_duration(costs.values().sum());
-        let mut queueing_times = BTreeMap::new();
-        for participant in waiting.into_keys() {
-            let added_time = match self.backlogs.get_mut(&participant) {
-                Some(backlog) => backlog.record_service(&costs, get_rate(backlog.largest_cost)),
-                None => block_time,
-            };
-            if !wronged.contains(&participant) {
-                queueing_times.insert(
-                    participant,
-                    self.get_queueing_time(participant) + added_time,
-                );
+        let queued = waiting.keys().filter(|id| !withheld.contains(id));
+        self.queueing_times = queued.map(|&id| (id, self.get_queueing_time(id))).collect();
+        if !waiting.is_empty() {
+            for batch in batches {
+                *self
+                    .latest_costs
+                    .entry(batch.key().participant)
+                    .or_default() += get_cost(batch);
             }
         }
-        self.queueing_times = queueing_times;
     }
 
     /// Ends, continues and starts backlogs, so that each has one of the `waiting` batches.

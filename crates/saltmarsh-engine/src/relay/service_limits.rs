@@ -89,7 +89,7 @@ impl RelayLimits {
     /// and of views (L6), once per `finality_delay`. A block without room for a large batch can be half empty.
     pub fn get_service_rate(self, cost: usize, finality_delay: Duration) -> RateLimit {
         let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
-        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(2 * MIN_FULL_BUDGET_BYTES);
+        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(MIN_FULL_BUDGET_BYTES);
         let cycle = finality_delay.max(self.max_service_lag());
         let rate = (window_cost as f64 / cycle.as_secs_f64()) as u64;
         RateLimit::new(rate.min(self.max_chain_rate / 6), 0)

@@ -242,3 +242,16 @@ fn participant_that_submits_some_batches_twice_keeps_its_forwarding_rate() {
         );
     }
 }
+
+/// The leader's blocks are full and fair, so no verdict causes a broadcast.
+#[test]
+fn batch_that_waits_for_a_timeout_gets_further_witnesses() {
+    let mut network = Network::new(151);
+    let [_, batch] = [1, 1000].map(|transfer_count| network.submit_batch(5, 0, transfer_count));
+    let copy_counts = [(); 7].map(|()| {
+        let padding = [0, 1, 2, 3].map(|padder| network.sign_batch(padder, 1000));
+        assert_eq!(network.propose_batches(150, &padding), 0);
+        network.list_recipients(&batch).len()
+    });
+    assert_eq!((copy_counts[2], copy_counts[6]), (1 + 12, 1 + 24));
+}

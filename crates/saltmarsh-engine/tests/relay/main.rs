@@ -2,5 +2,6 @@
 
 mod delivery;
 mod faulty_peers;
+mod flow_control;
 mod network;
 mod service;

@@ -136,9 +136,7 @@ fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
     serve_backlog_fairly(75);
 }
 
-/// Expected failure: this leader serves less than the sixth of the capacity that the service rule demands.
 #[test]
-#[should_panic(expected = "a fair leader is suspected")]
 fn leader_that_serves_a_backlog_fairly_every_100_ms_is_not_suspected() {
     serve_backlog_fairly(100);
 }
@@ -444,4 +442,19 @@ fn frequent_slight_lateness_accumulates() {
     // Only the verdict on lateness repeats after a block that omits nothing.
     network.propose_batches(50, batches.make_contiguous());
     assert_eq!(network.propose_honestly(10_000), 14);
+}
+
+/// Both leaders serve 256 KiB every 420 ms. Only the first leaves the network idle meanwhile.
+#[test]
+fn required_rate_follows_the_measured_time_to_finality() {
+    for (interval_ms, finality_delay_ms, expects_verdict) in [(420, 0, true), (50, 370, false)] {
+        let mut network = Network::new(151);
+        network.finality_delay_ms = finality_delay_ms;
+        for index in 0..1800 {
+            network.submit_batch(1 + index % 150, 0, 10);
+        }
+        network.run_for(400);
+        let has_verdict = (0..5).any(|_| network.propose_honestly(interval_ms) > 0);
+        assert_eq!(has_verdict, expects_verdict, "interval_ms {interval_ms}");
+    }
 }

@@ -160,7 +160,6 @@ fn late_votes_do_not_limit_the_payload_below_the_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "honest terms failed")]
 fn overload_on_narrow_links_replaces_no_honest_leader() {
     let report =
         run_scenario("crash --transfers-per-s 80000 --link-mbit-s 50 --duration-s 8 --onset-s 2");
@@ -173,7 +172,6 @@ fn overload_on_narrow_links_replaces_no_honest_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the latency exceeds its bounds")]
 fn twenty_padders_starve_no_participant_at_the_full_load() {
     assert_within_latency_bounds("many-padders --validators 16 --duration-s 25 --padding-factor 2");
 }
