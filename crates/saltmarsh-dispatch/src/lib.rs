@@ -9,7 +9,7 @@
 //! - **C3 Retry budget.** A validator that declines a batch gets no retry for the time that it
 //!   states, and new batches prefer a backup. Each retry costs a token, and earns two if it is accepted.
 //! - **C4 Hedge.** If a validator is silent, or has stopped delivering batches, two further attempts
-//!   test other validators. Their rate is limited per client, whatever its backlog.
+//!   test other validators, and new batches prefer a backup. Hedges are limited per client, whatever its backlog.
 //! - **C5 Failover.** Pending batches leave a validator only if it fails, if it is silent while
 //!   another one answers, or if they are late and *overtaken* by newer ones. A primary is also replaced
 //!   if other validators deliver two of its batches in a row.

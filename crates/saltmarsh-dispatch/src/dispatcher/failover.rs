@@ -69,6 +69,8 @@ impl Evidence {
 /// When the rules apply to one queue, unless an event intervenes.
 struct Deadlines {
     silent_at: Option<Time>,
+    /// When the validator is silent, or has stopped delivering.
+    overdue_at: Time,
     hedge_at: Time,
     replace_at: Option<Time>,
     move_at: Option<Time>,
@@ -93,10 +95,11 @@ impl Dispatcher {
             .map(|time| time + self.get_acceptance_timeout(validator));
         let overtaken_at = evidence.detector.get_overtaking_time(oldest_time);
         let refill_at = evidence.hedge_limiter.get_refill_time(1, now);
+        let overdue_at = silent_at.map_or(stopped_at, |time| time.min(stopped_at));
         Some(Deadlines {
             silent_at,
-            hedge_at: silent_at
-                .map_or(stopped_at, |time| time.min(stopped_at))
+            overdue_at,
+            hedge_at: overdue_at
                 .max(evidence.next_hedge_at)
                 .max(refill_at.unwrap_or_default()),
             replace_at: overtaken_at
@@ -113,6 +116,13 @@ impl Dispatcher {
             .flat_map(|times| [Some(times.hedge_at), times.replace_at, times.move_at])
             .flatten()
             .min()
+    }
+
+    /// C4. Whether `validator` is silent, or has stopped delivering its late batches.
+    pub(super) fn is_overdue(&self, now: Time, validator: ValidatorId) -> bool {
+        let queue = self.queues.get(&validator);
+        let deadlines = queue.and_then(|queue| self.get_deadlines(now, validator, queue));
+        deadlines.is_some_and(|deadlines| deadlines.overdue_at <= now)
     }
 
     pub(super) fn has_late_batch(&self, now: Time) -> bool {

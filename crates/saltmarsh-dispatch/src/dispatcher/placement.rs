@@ -69,21 +69,22 @@ impl Dispatcher {
         }
     }
 
-    /// C3. If all members have declined, the primary still gets the batch, which may be small
-    /// enough, or of another participant.
+    /// C3 and C4. Preferring a backup adds no request, so it needs no evidence. If all members have
+    /// declined, the primary still gets the batch, which may be small enough, or of another participant.
     fn select_for_new_batch(
         &self,
         now: Time,
         submission: &Submission,
         primary: ValidatorId,
     ) -> Option<ValidatorId> {
-        if self.validators.has_capacity(now, primary) {
-            return Some(primary);
-        }
         let is_usable = |&validator: &ValidatorId| {
             self.validators.has_capacity(now, validator)
+                && !self.is_overdue(now, validator)
                 && submission.find_attempt(validator).is_none()
         };
+        if is_usable(&primary) {
+            return Some(primary);
+        }
         let backup = self.list_members(now).into_iter().find(is_usable);
         backup.or(Some(primary).filter(|&primary| self.validators.is_available(now, primary)))
     }
