@@ -14,6 +14,9 @@ use crate::endpoints::Endpoints;
 use crate::error::{DevnetError, Result};
 use crate::layout::{KEY_DIRECTORY_NAME, NetworkLayout, format_participant_name};
 
+/// The library's default, P-384, makes each handshake several times as expensive.
+const CERTIFICATE_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 /// Every generated certificate is also valid for this name, which readiness probes use.
 pub(crate) const LOCAL_SERVER_NAME: &str = "localhost";
 
@@ -29,7 +32,7 @@ impl CertificateAuthority {
         parameters
             .distinguished_name
             .push(DnType::CommonName, "Saltmarsh API CA");
-        let issuer = KeyPair::generate()
+        let issuer = KeyPair::generate_for(CERTIFICATE_ALGORITHM)
             .and_then(|key| CertifiedIssuer::self_signed(parameters, key))
             .map_err(|error| FileError::invalid(certificate_file, error))?;
         replace_file(certificate_file, issuer.pem().as_bytes())?;
@@ -67,7 +70,7 @@ impl CertificateAuthority {
     }
 
     fn sign_certificate(&self, endpoints: &Endpoints) -> Result<(KeyPair, String), rcgen::Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(CERTIFICATE_ALGORITHM)?;
         let host = endpoints.api_host.as_str();
         let mut names = vec![host.to_owned(), LOCAL_SERVER_NAME.to_owned()];
         names.extend_from_slice(&endpoints.api_aliases);

@@ -274,7 +274,8 @@ impl Dispatcher {
         };
         attempt.is_open = false;
         attempt.excluded_until = retry_delay.map_or(Time::ZERO, |delay| now.saturating_add(delay));
-        if attempt.is_retry && matches!(answer, Answer::Executed { .. } | Answer::Reported { .. }) {
+        let is_retry = attempt.is_retry;
+        if is_retry && matches!(answer, Answer::Executed { .. } | Answer::Reported { .. }) {
             self.retries.record_acceptance();
         }
         let is_relied_on = match submission.position {
@@ -292,6 +293,10 @@ impl Dispatcher {
             Answer::Declined { retry_delay } => {
                 self.validators
                     .record_decline(id.validator, now + retry_delay);
+                if is_retry && self.validators.has_unused_replacements(now) {
+                    // The members may all lie.
+                    self.validators.replace_backups(now);
+                }
                 true
             }
             Answer::Failed(failure) => {

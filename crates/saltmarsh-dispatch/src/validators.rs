@@ -20,6 +20,9 @@ const NEAR_VALIDATOR_COUNT: usize = 3;
 const MAX_MEASURED_COUNT: usize = 24;
 /// Backups that are drawn from all validators, because a whole region can be faulty.
 const RANDOM_BACKUP_COUNT: usize = 2;
+/// New random backups are drawn once per this many seconds, because all clients may try it at once.
+const BACKUP_REPLACEMENT_COST: usize = 8;
+const BACKUP_REPLACEMENT_LIMIT: RateLimit = RateLimit::new(1, 3 * BACKUP_REPLACEMENT_COST as u64);
 const CHECKS_PER_ROUND: usize = 4;
 /// A near validator usually answers within this time, so the next round is not needed.
 const ROUND_INTERVAL: Duration = Duration::from_millis(30);
@@ -102,6 +105,7 @@ pub(crate) struct ValidatorTable {
     next_round_at: Time,
     check_limiter: TokenBucket,
     named_connection_limiter: TokenBucket,
+    backup_limiter: TokenBucket,
     unsent_checks: VecDeque<ValidatorId>,
 }
 
@@ -110,6 +114,7 @@ impl ValidatorTable {
         Self {
             check_limiter: TokenBucket::new(CHECK_LIMIT),
             named_connection_limiter: TokenBucket::new(NAMED_CONNECTION_LIMIT),
+            backup_limiter: TokenBucket::new(BACKUP_REPLACEMENT_LIMIT),
             ..Self::default()
         }
     }
@@ -321,17 +326,30 @@ impl ValidatorTable {
         self.random_backups.retain(|&backup| backup != validator);
     }
 
-    /// Makes `validator` a random backup, so that its connection stays open.
-    pub fn keep_backup(&mut self, validator: ValidatorId) {
-        if self.primary != Some(validator) && self.entries.contains_key(&validator) {
-            self.remove_backup(validator);
+    /// Makes `validator` a member, so that its connection stays open.
+    pub fn keep_backup(&mut self, now: Time, validator: ValidatorId) {
+        if self.is_healthy(now, validator) && !self.list_members(now).contains(&validator) {
             self.random_backups.insert(0, validator);
             self.random_backups.truncate(RANDOM_BACKUP_COUNT);
         }
     }
 
-    /// Draws new random backups, as far as the limit of health checks permits.
+    /// Whether the limit of [`Self::replace_backups`] has its whole burst.
+    pub fn has_unused_replacements(&self, now: Time) -> bool {
+        self.backup_limiter.is_full(now)
+    }
+
+    /// Draws new random backups, as far as the rate limits permit.
     pub fn replace_backups(&mut self, now: Time) {
+        if self
+            .backup_limiter
+            .get_refill_time(BACKUP_REPLACEMENT_COST, now)
+            .is_some()
+        {
+            return;
+        }
+        self.backup_limiter
+            .consume_tokens(BACKUP_REPLACEMENT_COST, now);
         self.add_backups(now, self.random_backups.len() + RANDOM_BACKUP_COUNT);
         self.random_backups.truncate(RANDOM_BACKUP_COUNT);
     }
@@ -400,10 +418,12 @@ impl ValidatorTable {
     }
 
     fn find_possible_primary(&self, now: Time) -> Option<ValidatorId> {
-        self.find_best(|_, entry| {
+        self.find_best(|validator, entry| {
             let is_due = entry.is_healthy(now) || !entry.was_checked_within(now, CHECK_INTERVAL);
             (is_due && !entry.is_checking && !entry.is_candidate).then_some((
                 entry.is_penalized(now),
+                // A backup is connected, so only a near validator is worth more.
+                entry.get_distance() > NEAR_ROUND_TRIP && !self.random_backups.contains(&validator),
                 entry.get_distance(),
                 entry.checked_at,
             ))

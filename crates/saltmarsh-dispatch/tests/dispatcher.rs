@@ -339,12 +339,15 @@ fn occasional_payer_replaces_a_primary_that_withholds_two_acknowledgements() {
 
 #[test]
 fn finds_an_honest_validator_when_the_primary_and_all_backups_collude() {
-    for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
-        for validator in fixture.dispatcher.list_members(fixture.get_time()) {
-            fixture.faults.insert(validator, Fault::Drop);
+    for fault in [Fault::Drop, Fault::Decline] {
+        for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
+            for validator in fixture.dispatcher.list_members(fixture.get_time()) {
+                fixture.faults.insert(validator, fault);
+            }
+            fixture.submit_batches(500, 10);
+            let latency_ms = fixture.drain_batches();
+            assert!(latency_ms <= MAX_LATENCY_MS, "{fault:?}: {latency_ms}");
         }
-        fixture.submit_batches(500, 10);
-        assert!(fixture.drain_batches() <= MAX_LATENCY_MS);
     }
 }
 
@@ -468,6 +471,8 @@ fn retries_do_not_grow_with_the_backlog_and_drain_it_when_validators_accept_agai
         "{}",
         fixture.batch_request_count
     );
+    // Two new backups, at once and after 8 s.
+    assert!(fixture.checked_validators.len() <= 4);
     fixture.faults.clear();
     fixture.advance_time(3000);
     assert_eq!(fixture.latencies_ms.len(), 2000);

@@ -27,7 +27,7 @@ const SUSPICION_LIMIT: RateLimit = RateLimit::new(1, 10 * SUSPICION_COST as u64)
 /// What the executions of a client's batches have shown, and the rates at which it may react.
 pub(super) struct Evidence {
     detector: OvertakingDetector,
-    /// The validator that got the latest hedge which executed.
+    /// The last validator other than the primary that has promptly delivered a batch.
     proven_backup: Option<ValidatorId>,
     /// The primary, if another validator has delivered its latest batch.
     missing_primary: Option<ValidatorId>,
@@ -201,15 +201,19 @@ impl Dispatcher {
         }
     }
 
-    /// Returns the backup that has delivered a hedge, or else the nearest one.
+    /// Returns the proven backup, and then all members.
+    pub(super) fn list_backups(&self, now: Time) -> impl Iterator<Item = ValidatorId> {
+        let proven = self.evidence.proven_backup.into_iter();
+        proven.chain(self.list_members(now))
+    }
+
     pub(super) fn select_backup(&self, now: Time, submission: &Submission) -> Option<ValidatorId> {
         let is_usable = |&validator: &ValidatorId| {
             submission.find_attempt(validator).is_none()
                 && self.is_healthy(now, validator)
                 && self.validators.has_capacity(now, validator)
         };
-        let proven = self.evidence.proven_backup.filter(is_usable);
-        proven.or_else(|| self.list_members(now).into_iter().find(is_usable))
+        self.list_backups(now).find(is_usable)
     }
 
     /// C5. The batch goes to a backup, because a new primary has proven nothing yet.
@@ -263,7 +267,8 @@ impl Dispatcher {
         let interval = since.map_or(Duration::ZERO, |time| (now - time) / 2);
         self.evidence.next_hedge_at = now + interval.min(MAX_HEDGE_INTERVAL).max(timeout / 2);
         self.evidence.hedge_limiter.consume_tokens(1, now);
-        let mut targets = self.list_members(now);
+        let members = self.list_members(now);
+        let mut targets = members.clone();
         targets.retain(|&other| other != validator);
         if since.is_some() {
             targets.reverse();
@@ -279,8 +284,9 @@ impl Dispatcher {
                 .iter()
                 .position(|&other| submission.find_attempt(other).is_none());
             let target = index.map(|index| targets.remove(index));
-            let is_other = |other| other != validator;
-            let Some(target) = target.or_else(|| self.select_validator(now, submission, is_other))
+            let is_member =
+                |other| other != validator && (members.len() < 2 || members.contains(&other));
+            let Some(target) = target.or_else(|| self.select_validator(now, submission, is_member))
             else {
                 return;
             };
@@ -318,10 +324,17 @@ impl Dispatcher {
         }
         if is_hedged {
             self.evidence.hedging_since = None;
-            if lateness.is_zero() {
-                self.validators.keep_backup(last_attempt.id.validator);
-                self.evidence.proven_backup = Some(last_attempt.id.validator);
-            }
+        }
+        // With several hedges, any of them may have delivered it.
+        let is_proof = submission.hedge_count == 1
+            || (is_hedged && self.evidence.proven_backup.is_none())
+            || (is_new && is_exclusive && self.get_primary() != Some(id.validator));
+        let backup = last_attempt.id.validator;
+        if is_proof
+            && lateness.is_zero()
+            && self.evidence.proven_backup.replace(backup) != Some(backup)
+        {
+            self.validators.keep_backup(now, backup);
         }
         if self.get_primary() != Some(first_validator) {
             return;

@@ -28,9 +28,7 @@ impl Dispatcher {
         while let Some((time, id)) = self.retries.peek(now)
             && time <= now
         {
-            let submission = &self.submissions[&id];
-            let has_capacity = |validator| self.validators.has_capacity(now, validator);
-            let Some(validator) = self.select_validator(now, submission, has_capacity) else {
+            let Some(validator) = self.select_for_retry(now, id) else {
                 let retry_at = now + SELECTION_INTERVAL;
                 self.retries.pause_until(retry_at);
                 return self.set_position(id, Position::Declined(retry_at));
@@ -40,6 +38,15 @@ impl Dispatcher {
             let attempts = self.get_submission(id).attempts.last_mut();
             attempts.expect("an attempt has started").is_retry = true;
         }
+    }
+
+    /// C3. A batch stays with the members, because a handshake costs as much as a hundred batches.
+    fn select_for_retry(&self, now: Time, id: SubmissionId) -> Option<ValidatorId> {
+        let (submission, members) = (&self.submissions[&id], self.list_members(now));
+        self.select_validator(now, submission, |validator| {
+            self.validators.has_capacity(now, validator)
+                && (submission.is_query() || members.len() < 2 || members.contains(&validator))
+        })
     }
 
     /// Starts the attempts that `id` needs now, and gives it a position that is not due.
@@ -85,7 +92,7 @@ impl Dispatcher {
         if is_usable(&primary) {
             return Some(primary);
         }
-        let backup = self.list_members(now).into_iter().find(is_usable);
+        let backup = self.list_backups(now).find(is_usable);
         backup.or(Some(primary).filter(|&primary| self.validators.is_available(now, primary)))
     }
 
