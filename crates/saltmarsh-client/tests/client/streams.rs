@@ -90,3 +90,11 @@ async fn gives_no_batch_the_acknowledgement_of_its_neighbor() {
     settle_batches(&fixture, 20, Duration::ZERO).await;
     assert!(fixture.list_requests(paths::BATCHES).len() >= 40);
 }
+
+#[tokio::test]
+async fn waiting_submission_has_a_small_future() {
+    let fixture = Fixture::start(1).await;
+    let batch = fixture.sign_batch(generate_batch_id(), &[1]);
+    let size_bytes = size_of_val(&fixture.client.submit_batch(&batch));
+    assert!(size_bytes <= 640, "{size_bytes}");
+}
