@@ -3,10 +3,9 @@
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::mem;
-use std::ops::Range;
 use std::time::Duration;
 
-use saltmarsh_types::{Bitmap, SignedVote, ValidatorIndex, ValidatorSet, View};
+use saltmarsh_types::{SignedVote, ValidatorIndex, ValidatorSet, View};
 
 use crate::{Status, Term};
 
@@ -20,8 +19,6 @@ const READMISSION_INTERVAL: Duration = Duration::from_secs(2);
 const OFFENSE_RETENTION: Duration = Duration::from_secs(600);
 /// A round trip is clearly longer than another if it exceeds it by this much.
 const DISTANCE_MARGIN_MS: u16 = 10;
-/// A peer that has not advertised `can_lead` for this long was absent. It is three status intervals or more.
-const MIN_ABSENCE: Duration = Duration::from_secs(3);
 /// Monitoring verifies at most one vote of each peer in this time.
 const VOTE_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -38,10 +35,6 @@ struct Peer {
     /// The latest advertisement for this epoch on the current connection.
     status: Option<Status>,
     status_received_at: Duration,
-    /// When it last advertised `can_lead`.
-    live_at: Option<Duration>,
-    /// Since when it has done so without an interruption.
-    live_since: Duration,
     /// The term in which it was last sent the lottery state on the current connection.
     lottery_state_term: Option<Term>,
     round_trip: Option<Duration>,
@@ -86,32 +79,9 @@ impl PeerTable {
         peer: ValidatorIndex,
         status: Status,
     ) -> Option<Status> {
-        let was_absent = self.is_absent(now, peer);
         let peer = &mut self.peers[peer.as_usize()];
-        if status.can_lead {
-            peer.live_at = Some(now);
-            if was_absent || !peer.status.is_some_and(|previous| previous.can_lead) {
-                peer.live_since = now;
-            }
-        }
         peer.status_received_at = now;
         peer.status.replace(status)
-    }
-
-    /// Returns when `peer` last advertised `can_lead`.
-    pub fn get_live_time(&self, peer: ValidatorIndex) -> Option<Duration> {
-        self.peers[peer.as_usize()].live_at
-    }
-
-    pub fn is_absent(&self, now: Duration, peer: ValidatorIndex) -> bool {
-        let live_at = self.get_live_time(peer);
-        live_at.is_none_or(|time| now >= time + MIN_ABSENCE)
-    }
-
-    /// Whether `peer` has advertised `can_lead` without an interruption throughout `period`.
-    pub fn was_live_throughout(&self, peer: ValidatorIndex, period: &Range<Duration>) -> bool {
-        let peer = &self.peers[peer.as_usize()];
-        peer.live_since <= period.start && peer.live_at >= Some(period.end)
     }
 
     /// Returns the previous value.
@@ -192,34 +162,13 @@ impl PeerTable {
         })
     }
 
-    /// Returns the lower and the upper median of all validators' delays, which lie between two honest ones (L7).
-    pub fn compute_median_delays(&self, own_delay_ms: u16) -> [Duration; 2] {
-        let mut delays_ms = vec![own_delay_ms];
-        delays_ms.extend(self.list_statuses().map(|(_, status)| status.delay_ms));
-        delays_ms.resize(self.peers.len(), 0);
-        delays_ms.sort_unstable();
-        [(delays_ms.len() - 1) / 2, delays_ms.len() / 2]
-            .map(|index| Duration::from_millis(delays_ms[index].into()))
-    }
-
-    /// Returns the lowest delay that a quorum of validators with a message since `earliest_time` does
-    /// not exceed (L7), except `excluded_peers`. While all honest
-    /// validators are among those, it is at most an honest one's.
-    pub fn compute_quorum_delay(
-        &self,
-        own_delay_ms: u16,
-        earliest_time: Duration,
-        excluded_peers: &Bitmap,
-    ) -> Option<Duration> {
-        let counted_statuses = self.list_statuses().filter(|&(peer, _)| {
-            self.peers[peer.as_usize()].status_received_at >= earliest_time
-                && !excluded_peers.contains(peer)
-        });
-        let mut delays_ms = vec![own_delay_ms];
-        delays_ms.extend(counted_statuses.map(|(_, status)| status.delay_ms));
-        delays_ms.sort_unstable();
-        let delay_ms = *delays_ms.get(self.quorum - 1)?;
-        Some(Duration::from_millis(delay_ms.into()))
+    /// Returns the longest delay that more than half of all validators reach, which lies between two honest ones (L7).
+    pub fn compute_median_delay(&self, own_delay: Duration) -> Duration {
+        let statuses = self.list_statuses();
+        let peer_delays = statuses.map(|(_, status)| Duration::from_millis(status.delay_ms.into()));
+        let mut delays = Vec::from_iter(peer_delays.chain([own_delay]));
+        delays.resize(self.peers.len(), Duration::ZERO);
+        *delays.select_nth_unstable((self.peers.len() - 1) / 2).1
     }
 
     /// Whether a quorum has advertised its round trip, which takes some seconds after a start.

@@ -75,10 +75,11 @@ impl Consensus {
         winner.unwrap_or_else(|| self.selector.get_rotation_leader(term))
     }
 
-    /// Keeps the commitments that `previous`, the state machine of the previous epoch, received and made.
+    /// Keeps the commitments and the payload window of `previous`, the state machine of the previous epoch.
     pub fn inherit_from(&mut self, previous: &Self) {
         self.commitments.inherit_commitments(&previous.commitments);
         self.tickets.inherit_secrets(&previous.tickets);
+        self.window.inherit_size(&previous.window);
         self.proposer.has_resigned = previous.proposer.has_resigned;
     }
 

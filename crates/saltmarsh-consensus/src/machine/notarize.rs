@@ -206,7 +206,7 @@ impl Consensus {
     /// Whether the payload limits of L6 allow a vote now.
     fn poll_payload_limits(&mut self, view: View, header: &Header) -> bool {
         let is_exempt_from_window =
-            header.is_epoch_boundary() || self.pacemaker.backoff.is_stalled();
+            header.is_epoch_boundary() || self.pacemaker.view_timeout.backoff.is_raised();
         header.view != view
             || (self.clock.poll_timer(self.rate_cap.get_vote_time(header))
                 && (is_exempt_from_window

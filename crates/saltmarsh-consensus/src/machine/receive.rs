@@ -172,6 +172,9 @@ impl Consensus {
         if !is_well_formed {
             return Err(Offense::MalformedMessage);
         }
+        if message.shard.is_some() {
+            self.subscriptions.record_shard(self.clock.now(), sender);
+        }
         // A slice would keep the allocation of the whole message, outside the sender's quota.
         message.signed.signature = Bytes::copy_from_slice(&message.signed.signature);
         // An honest peer repeats an obsolete vote rarely, and only with its journaled signature.

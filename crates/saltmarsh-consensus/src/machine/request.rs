@@ -83,14 +83,16 @@ impl Consensus {
         };
         let voters: Bitmap = validators.list_indexes().filter(has_voted).collect();
         // Downloads delay all shards. Only sources that withhold theirs from a quorum's votes are replaced.
-        if needs_catch_up && (voters.len() < validators.quorum() || self.subscriptions.is_widened())
+        if needs_catch_up
+            && (voters.len() < validators.quorum()
+                || self.subscriptions.is_widened(self.clock.now()))
         {
             return;
         }
         let held_shards = self.payloads.verify_voter_shards(&mut self.inbox, digest);
         if self
             .subscriptions
-            .record_shortage(self.clock.now(), voters.iter(), &held_shards)
+            .record_shortage(self.clock.now(), &voters, &held_shards)
         {
             self.update_subscriptions();
         }

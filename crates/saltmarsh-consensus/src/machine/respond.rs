@@ -53,7 +53,7 @@ impl Consensus {
                 let payload_bytes = self
                     .payloads
                     .get_header(digest)
-                    .map_or(self.window.window_bytes(), |header| {
+                    .map_or(self.window.get_admitted_bytes(), |header| {
                         header.payload_size as usize
                     });
                 let shard_bytes = self.get_encoded_shard_bytes(

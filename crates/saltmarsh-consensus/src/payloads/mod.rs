@@ -12,5 +12,5 @@ pub(crate) use self::inbox::{PayloadInbox, ReceivedProposal};
 pub(crate) use self::rate_cap::RateCap;
 pub(crate) use self::store::{MissingBlock, PayloadStore, RECENT_BLOCK_COUNT};
 pub(crate) use self::subscriptions::ShardSubscriptions;
-pub use self::window::MIN_FULL_BUDGET_BYTES;
-pub(crate) use self::window::PayloadWindow;
+pub(crate) use self::window::{MIN_ADMITTED_BYTES, PayloadWindow};
+pub use self::window::{MIN_FULL_BUDGET_BYTES, MIN_WINDOW_BYTES};

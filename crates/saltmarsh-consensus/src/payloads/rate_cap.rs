@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use saltmarsh_types::{Header, RateLimit, TokenBucket, ValidatorSet};
 
-use super::window::{FULL_BLOCK_BYTES, MIN_BUDGET_BYTES, MIN_FULL_BUDGET_BYTES};
+use super::window::{FULL_BLOCK_BYTES, MIN_BUDGET_BYTES, get_full_block_cost};
 use crate::TermLayout;
 
 pub(crate) struct RateCap {
@@ -38,7 +38,6 @@ impl RateCap {
         let small_block_cost = block_interval * 3 / 4;
         let burst_block_count = TermLayout::new(validators).lookahead() as u32 + 1;
         let bytes_per_s = parameters.max_payload_bytes_per_s;
-        let vote_bytes = 2 * validators.validator_count() * validators.scheme().signature_size();
         Self {
             max_block_bytes: parameters.max_block_bytes as usize,
             max_block_transfers: validators.get_max_block_transfers(),
@@ -52,7 +51,7 @@ impl RateCap {
             )),
             small_block_cost,
             previous_fill: 1.0,
-            full_block_cost: (vote_bytes * 5 / 2).min(2 * MIN_FULL_BUDGET_BYTES),
+            full_block_cost: get_full_block_cost(validators),
             byte_limiter: TokenBucket::new(RateLimit::with_burst_duration(
                 bytes_per_s,
                 block_interval,
@@ -74,15 +73,16 @@ impl RateCap {
             .min(self.interval_bytes / 2)
     }
 
-    /// Returns the least budget that an honest leader had for the block that arrived at `time`.
-    pub fn get_guaranteed_budget(&self, time: Duration) -> usize {
+    /// Returns the least budget that an honest leader had for the block that arrived at `time`, if its
+    /// window left it `full_budget`.
+    pub fn get_guaranteed_budget(&self, time: Duration, full_budget: usize) -> usize {
         let earlier_blocks = self
             .recent_blocks
             .iter()
             .filter(|(arrived_at, _)| *arrived_at < time);
         let recent_bytes: usize = earlier_blocks.map(|(_, size)| size).sum();
-        if recent_bytes <= self.interval_bytes.min(MIN_FULL_BUDGET_BYTES) {
-            self.max_block_bytes.min(MIN_FULL_BUDGET_BYTES)
+        if recent_bytes <= self.interval_bytes.min(full_budget) {
+            self.max_block_bytes.min(full_budget)
         } else {
             self.get_min_budget()
         }

@@ -9,6 +9,7 @@ use crate::testing::{MILLISECOND, build_validators};
 use crate::{Application, Backlog, BuildRequest, Coder, Shard, Verdict};
 
 const KIB: usize = 1 << 10;
+const VIEW_TIMEOUT: Duration = Duration::from_millis(600);
 
 struct AcceptingApplication;
 
@@ -163,23 +164,28 @@ fn complete_blocks(
     payload_bytes: Option<usize>,
     delay: Duration,
 ) -> usize {
+    let get_budget = |window: &PayloadWindow| window.get_full_budget(Some(1 << 30)).unwrap();
     for _ in 0..20 {
-        let payload_bytes = payload_bytes.unwrap_or(window.window_bytes());
+        let window_bytes = match 2 * get_budget(window) {
+            bytes if bytes < 512 * KIB => bytes,
+            _ => window.get_admitted_bytes(),
+        };
+        let payload_bytes = payload_bytes.unwrap_or(window_bytes);
         window.record_block(View(1), payload_bytes, Duration::ZERO);
-        window.record_completion(delay, View(1), Duration::ZERO);
+        window.record_completion(delay, View(1), Duration::ZERO, VIEW_TIMEOUT);
     }
-    window.get_full_budget(1 << 30).unwrap()
+    get_budget(window)
 }
 
 #[test]
-fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_slow() {
+fn window_grows_only_while_it_is_filled_and_shrinks_to_160_kib_when_blocks_are_slow() {
     let mut window = PayloadWindow::new(&build_validators(4));
     for (payload_bytes, delay_ms, expected_kib) in [
-        (Some(KIB), 10, 256),
-        (None, 300, 256),
-        (None, 100, 4096),
-        (Some(KIB), 100, 4096),
-        (None, 600, 256),
+        (Some(KIB), 10, 80),
+        (None, 450, 80),
+        (None, 100, 3072),
+        (Some(KIB), 100, 3072),
+        (None, 600, 80),
     ] {
         let budget = complete_blocks(&mut window, payload_bytes, delay_ms * MILLISECOND);
         assert_eq!(
@@ -191,27 +197,36 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_s
 }
 
 #[test]
-fn window_grows_by_the_spare_delay_beyond_the_round_trip() {
+fn window_grows_by_the_spare_delay_beyond_the_round_trip_and_is_halved_by_a_new_term() {
     for (delay_ms, round_trip_ms, expected_kib) in [
-        (200, 0, 768),
-        (200, 100, 1024),
-        (200, 180, 2048),
-        (200, 250, 2048),
-        (300, 300, 512),
+        (300, 0, 1536),
+        (300, 150, 2048),
+        (300, 290, 4096),
+        (300, 350, 4096),
     ] {
         let mut window = PayloadWindow::new(&build_validators(4));
-        window.record_block(View(1), 512 * KIB, Duration::ZERO);
-        window.record_completion(delay_ms * MILLISECOND, View(1), round_trip_ms * MILLISECOND);
-        assert_eq!(window.window_bytes().div_ceil(KIB), expected_kib);
+        window.record_block(View(1), 1024 * KIB, Duration::ZERO);
+        window.record_completion(
+            delay_ms * MILLISECOND,
+            View(1),
+            round_trip_ms * MILLISECOND,
+            VIEW_TIMEOUT,
+        );
+        assert_eq!(window.get_admitted_bytes().div_ceil(KIB), expected_kib);
+        window.start_term();
+        assert_eq!(window.get_admitted_bytes().div_ceil(KIB), expected_kib / 2);
     }
 }
 
 #[test]
 fn leader_fills_one_window_and_voter_admits_half_as_much_again() {
     let mut window = PayloadWindow::new(&build_validators(4));
-    for view in 0..=4 {
-        assert_eq!(window.get_full_budget(0), (view < 2).then_some(256 * KIB));
-        assert_eq!(window.admits_payload(256 * KIB), view < 3);
+    window.record_block(View(0), 128 * KIB, Duration::ZERO);
+    window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
+    for view in 1..=5 {
+        let expected_budget = (view <= 2).then_some(256 * KIB);
+        assert_eq!(window.get_full_budget(Some(0)), expected_budget);
+        assert_eq!(window.admits_payload(256 * KIB), view <= 3);
         assert!(window.admits_payload(32 * KIB));
         window.record_block(View(view), 256 * KIB, Duration::ZERO);
     }

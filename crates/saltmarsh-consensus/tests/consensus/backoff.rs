@@ -1,4 +1,4 @@
-//! How T follows the advertised delays, and runs of failed terms (L7).
+//! How the timeouts follow delays, slow voters and runs of failed terms (L7).
 
 use std::time::Duration;
 
@@ -36,12 +36,12 @@ fn faulty_peers_can_neither_raise_the_timeout_nor_hide_slow_honest_ones() {
 
 /// The first case has one false delay and one slow disk. The fixture's own delay is 0.
 #[test]
-fn service_timeout_includes_the_whole_raise_only_if_a_majority_of_four_is_late() {
+fn timeout_rises_only_if_a_majority_of_four_is_late() {
     for (delays_ms, expected_ms) in [
-        ([u16::MAX, 450, 0], (4000, 1450)),
-        ([u16::MAX, 0, 0], (600, 600)),
-        ([u16::MAX, 200, 200], (1560, 1560)),
-        ([450; 3], (4000, 4000)),
+        ([u16::MAX, 450, 0], 600),
+        ([u16::MAX, 0, 0], 600),
+        ([u16::MAX, 200, 200], 1560),
+        ([450; 3], 4000),
     ] {
         let mut fixture = Fixture::start_leader(4, 0);
         for (peer, delay_ms) in fixture.peers.clone().into_iter().zip(delays_ms) {
@@ -49,35 +49,27 @@ fn service_timeout_includes_the_whole_raise_only_if_a_majority_of_four_is_late()
             fixture.deliver_body(peer, Body::Status);
         }
         fixture.advance_time(Duration::from_secs(1));
-        let service_timeout_ms = fixture.consensus.get_service_timeout().as_millis();
+        assert_eq!(get_timeout_ms(&fixture), expected_ms, "{delays_ms:?}");
         assert_eq!(
-            (get_timeout_ms(&fixture), service_timeout_ms),
-            expected_ms,
-            "delays_ms {delays_ms:?}"
+            fixture.consensus.get_service_timeout().as_millis(),
+            expected_ms
         );
     }
 }
 
 #[test]
-fn after_two_failed_terms_the_timeout_follows_the_quorum_but_not_f_peers() {
-    let mut fixture = Fixture::start_leader(7, 0);
-    let advertise_delays = |fixture: &mut Fixture, delays_ms: [u16; 6]| {
-        for (peer, delay_ms) in fixture.peers.clone().into_iter().zip(delays_ms) {
-            fixture.peer_status.delay_ms = delay_ms;
-            fixture.deliver_body(peer, Body::Status);
-        }
-        fixture.now.monotonic += Duration::from_millis(20);
-        fixture.run_step();
-        get_timeout_ms(fixture)
-    };
-    let delays_ms = [9000, 9000, 400, 0, 0, 0];
-    for (term, expected_ms) in [(1, 600), (2, 2000)] {
-        fixture.deliver_quorum(build_nullify_vote(term));
-        assert_eq!(advertise_delays(&mut fixture, delays_ms), expected_ms);
-    }
-    for delays_ms in [[9000, 9000, 0, 0, 0, 0], delays_ms] {
-        assert_eq!(advertise_delays(&mut fixture, delays_ms), 600);
-    }
+fn own_lateness_extends_own_timeouts_threefold_for_a_second() {
+    let mut fixture = Fixture::start_voter();
+    let get_timeout = |fixture: &Fixture| fixture.consensus.get_finalization_timeout().as_millis();
+    fixture.now.monotonic = fixture.consensus.get_deadline() + Duration::from_millis(100);
+    fixture.run_step();
+    assert_eq!(
+        (get_timeout_ms(&fixture), get_timeout(&fixture)),
+        (600, 1050)
+    );
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.run_step();
+    assert_eq!(get_timeout(&fixture), 750);
 }
 
 #[test]
@@ -137,26 +129,7 @@ fn twelve_failed_terms_raise_the_timeout_despite_timely_messages_until_blocks_ar
         fixture.advance_time(Duration::from_millis(400));
     }
     timeouts_ms.dedup();
-    assert_eq!(timeouts_ms, [4000, 3037, 2025, 1350, 900, 600]);
-}
-
-#[test]
-fn return_of_a_peer_undoes_the_raises_once_and_restarts_the_count_of_failed_terms() {
-    let mut fixture = Fixture::start_leader(31, 0);
-    let peer = fixture.peers[0];
-    for (first_term, expected_ms) in [(1, 600), (19, 4000)] {
-        let timeouts_ms = Vec::from_iter((first_term..first_term + 18).map(|term| {
-            fixture.deliver_quorum(build_nullify_vote(term));
-            get_timeout_ms(&fixture)
-        }));
-        assert_eq!([timeouts_ms[10], timeouts_ms[17]], [600, 4000]);
-        let mut absent_status = fixture.peer_status;
-        absent_status.can_lead = false;
-        fixture.deliver_message(peer, absent_status, Body::Status);
-        fixture.advance_time(Duration::from_secs(3));
-        fixture.deliver_body(peer, Body::Status);
-        assert_eq!(get_timeout_ms(&fixture), expected_ms);
-    }
+    assert_eq!(timeouts_ms, [3037, 2025, 1350, 900, 600]);
 }
 
 /// Returns a voter of seven that has seen `failed_term_count` terms fail, and the undelivered first block
@@ -221,53 +194,51 @@ fn deliver_complete_block(fixture: &mut Fixture, block: &TestBlock) {
     assert!(fixture.own_votes.contains(&block.get_finalize_vote()));
 }
 
+fn get_finalization_timeout_ms(fixture: &Fixture) -> u128 {
+    fixture.consensus.get_finalization_timeout().as_millis()
+}
+
 #[test]
-fn timeout_covers_one_advertised_delay_while_a_timely_block_waits_for_votes() {
+fn voter_of_a_timely_block_waits_for_votes_until_f_plus_1_peers_suspect_the_leader() {
     for is_complete in [false, true] {
         let (mut fixture, block) = start_with_slow_peer(2);
         if is_complete {
             deliver_complete_block(&mut fixture, &block);
         } else {
             deliver_supported_block(&mut fixture, &block);
-            deliver_suspicions(&mut fixture, 2);
+            deliver_suspicions(&mut fixture, 1);
         }
         fixture.advance_time(Duration::from_millis(500));
-        assert_eq!(get_timeout_ms(&fixture), 600);
+        assert_eq!(get_finalization_timeout_ms(&fixture), 750);
         fixture.advance_time(Duration::from_millis(300));
         fixture.run_step();
-        assert_eq!(get_timeout_ms(&fixture), 2500);
+        assert_eq!(get_finalization_timeout_ms(&fixture), 5000);
+        assert_eq!(get_timeout_ms(&fixture), 600);
+        assert_eq!(fixture.consensus.get_service_timeout().as_millis(), 1450);
         if is_complete {
             fixture.deliver_quorum(block.get_finalize_vote());
         } else {
             assert_eq!(fixture.consensus.get_suspicion(), None);
-            deliver_suspicions(&mut fixture, 3);
+            deliver_suspicions(&mut fixture, 2);
             let cause = fixture.consensus.get_suspicion();
             assert_eq!(cause, Some(FailureCause::FinalizationTimeout));
         }
-        assert_eq!(get_timeout_ms(&fixture), 600);
+        assert_eq!(get_finalization_timeout_ms(&fixture), 750);
     }
 }
 
-/// The leader advertises the longest delay, and withholds the block from the slow peer and two more.
 #[test]
-fn suspicion_of_a_slow_peer_counts_once_its_delay_does_not_explain_the_wait() {
+fn wait_for_votes_ends_after_5_s() {
     let (mut fixture, block) = start_with_slow_peer(2);
     deliver_supported_block(&mut fixture, &block);
-    deliver_suspicions(&mut fixture, 2);
-    let leader_status = Status {
-        delay_ms: u16::MAX,
-        ..fixture.peer_status
-    };
-    for expected_ms in [4000, 4000, 4000, 600] {
-        fixture.deliver_message(block.leader, leader_status, Body::Status);
-        fixture.advance_time(Duration::from_millis(800));
-        fixture.run_step();
-        assert_eq!(get_timeout_ms(&fixture), expected_ms);
+    for (delay_ms, expected) in [(4900, None), (200, Some(FailureCause::FinalizationTimeout))] {
+        fixture.advance_time(Duration::from_millis(delay_ms));
+        assert_eq!(fixture.consensus.get_suspicion(), expected);
     }
 }
 
 #[test]
-fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
+fn voter_does_not_wait_for_votes_while_the_leader_may_be_at_fault() {
     type Script = fn(&mut Fixture, TestBlock);
     let deliver_suspected_proposal: Script = |fixture, block| {
         deliver_supported_block(fixture, &block);
@@ -276,6 +247,8 @@ fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
     let deliver_withheld_proposal: Script = |fixture, block| {
         fixture.deliver_proposal(&block);
         deliver_prompt_votes(fixture, &block, block.get_notarize_vote(), 1);
+        // The honest validators that lack the block suspect its leader.
+        deliver_suspicions(fixture, 3);
     };
     let deliver_early_proposal: Script = |fixture, mut block| {
         block.header.timestamp_ms += fixture.validators().parameters().max_clock_skew_ms + 400;
@@ -331,7 +304,7 @@ fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
         run_script(&mut fixture, block);
         fixture.advance_time(Duration::from_millis(800));
         fixture.run_step();
-        assert_eq!(get_timeout_ms(&fixture), 600, "case {index}");
+        assert_eq!(get_finalization_timeout_ms(&fixture), 750, "case {index}");
         assert!(fixture.consensus.get_suspicion().is_some(), "case {index}");
     }
 }

@@ -43,7 +43,7 @@ fn missing_vote_count_ignores_duplicates_and_certified_tallies() {
 }
 
 #[test]
-fn leader_budget_starts_at_256_kib_and_grows_while_full_blocks_complete_quickly() {
+fn leader_budget_starts_at_40_kib_and_grows_while_full_blocks_complete_quickly() {
     let mut fixture = Fixture::start_leader(4, 2);
     fixture.application.payload = vec![1; 4 << 20].into();
     fixture.finalize_first_term();
@@ -61,7 +61,7 @@ fn leader_budget_starts_at_256_kib_and_grows_while_full_blocks_complete_quickly(
                 ..vote
             });
         }
-        fixture.advance_time(Duration::from_millis(50));
+        fixture.advance_time(Duration::from_millis(30));
     }
     let budgets: Vec<_> = fixture
         .application
@@ -69,7 +69,7 @@ fn leader_budget_starts_at_256_kib_and_grows_while_full_blocks_complete_quickly(
         .iter()
         .map(|request| request.max_payload_bytes)
         .collect();
-    assert_eq!(budgets[..2], [256 << 10; 2]);
+    assert_eq!(budgets[..2], [40 << 10, 80 << 10]);
     assert!(
         budgets.iter().any(|&budget| budget > 512 << 10),
         "{budgets:?}"
@@ -79,6 +79,22 @@ fn leader_budget_starts_at_256_kib_and_grows_while_full_blocks_complete_quickly(
         "{budgets:?}"
     );
     assert_eq!(fixture.list_failure_causes(), []);
+}
+
+#[test]
+fn leader_raises_its_budget_until_a_larger_batch_fits() {
+    let mut fixture = Fixture::start_leader(4, 2);
+    fixture.application.payload = vec![1; 150_000].into();
+    fixture.application.is_single_batch = true;
+    fixture.application.is_full = true;
+    fixture.finalize_first_term();
+    let requests = &fixture.application.build_requests[..3];
+    let budgets = Vec::from_iter(requests.iter().map(|request| request.max_payload_bytes));
+    assert_eq!(budgets, [40 << 10, 80 << 10, 160 << 10]);
+    assert_eq!(
+        fixture.take_proposal().unwrap().header.payload_size,
+        150_000
+    );
 }
 
 #[test]

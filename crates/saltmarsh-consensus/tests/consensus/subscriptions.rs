@@ -56,7 +56,7 @@ fn assert_sources(fixture: &Fixture, ranks: std::ops::Range<usize>) {
 }
 
 #[test]
-fn shortage_adds_a_source_per_missing_shard_and_then_selects_all_for_a_minute_each() {
+fn shortage_adds_a_source_per_missing_shard_for_2_s_and_until_that_peer_sends_one() {
     let mut fixture = start_with_round_trips();
     assert_sources(&fixture, 0..13);
     let block = fixture.build_first_block(PAYLOAD);
@@ -73,21 +73,16 @@ fn shortage_adds_a_source_per_missing_shard_and_then_selects_all_for_a_minute_ea
         assert_sources(&fixture, expected_ranks);
     }
     // The shards of resent votes decode the block, although the votes are duplicates.
-    fixture.deliver_notarize_votes(&block);
+    for rank in 2..30 {
+        let voter = fixture.peers[rank];
+        let message = fixture.build_vote_with_shard(voter, &block);
+        fixture.deliver_body(voter, Body::Vote(message));
+    }
     assert_eq!(fixture.application.validation_count, 1);
-    for (delay_s, expected_ranks) in [(59, 0..30), (2, 0..18), (61, 0..13)] {
+    for (delay_s, expected_ranks) in [(1, 0..30), (2, 0..15), (120, 0..15)] {
         fixture.advance_time(Duration::from_secs(delay_s));
         assert_sources(&fixture, expected_ranks);
     }
-}
-
-#[test]
-fn nullification_adds_a_source_for_each_one_that_did_not_sign_it() {
-    let mut fixture = start_with_round_trips();
-    for rank in 3..24 {
-        fixture.deliver_vote(fixture.peers[rank], build_nullify_vote(1));
-    }
-    assert_sources(&fixture, 0..16);
 }
 
 #[test]

@@ -139,7 +139,8 @@ fn leader_whose_every_step_proposes_still_times_out() {
     config.parameters.block_interval_ms = 100;
     let mut fixture = Fixture::start_with_config(&config, 2);
     fixture.finalize_first_term();
-    for _ in 0..2 {
+    // Steps that are 400 ms late extend the timeout of 750 ms to about 2 s.
+    for _ in 0..5 {
         fixture.now.monotonic += 500 * MILLISECOND;
         fixture.are_peers_responsive = false;
         fixture.effects.messages.clear();

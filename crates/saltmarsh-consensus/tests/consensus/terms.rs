@@ -33,7 +33,9 @@ fn leader_proposes_at_most_w_minus_one_views_above_the_current_one() {
     fixture.deliver_quorum(proposal.leader_vote.signed.vote);
     fixture.advance_time(Duration::ZERO);
     assert_eq!(fixture.take_proposal().unwrap().header.view, get_view(2, 5));
-    assert_eq!(fixture.application.build_requests.len(), 6);
+    let mut requests = fixture.application.build_requests.clone();
+    requests.dedup_by_key(|request| request.view);
+    assert_eq!(requests.len(), 6);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltmarsh_consensus::{Body, FailureCause, LeaderState, Message, Status};
 use saltmarsh_types::testing::TestConfig;
-use saltmarsh_types::{Header, MAX_TRANSFERS};
+use saltmarsh_types::{Digest, Epoch, Header, MAX_TRANSFERS, Vote};
 
 use crate::fixture::{Fixture, LONG_DELAY, PAYLOAD, build_nullify_vote, build_status, get_view};
 
@@ -85,6 +85,9 @@ fn view_must_be_final_within_five_quarters_of_t_whatever_its_payload() {
         let mut fixture = Fixture::start_voter();
         fixture.advance_time(100 * MILLISECOND);
         fixture.deliver_proposal(&fixture.build_first_block(&vec![1; payload_size]));
+        // A vote for another block rules out a wait for slow voters (L7).
+        let vote = Vote::notarize(Epoch(0), get_view(1, 0), Digest::ZERO);
+        fixture.deliver_vote(fixture.list_voters(1)[0], vote);
         fixture.assert_nullified_after(750 * MILLISECOND, get_view(1, 0));
         assert_eq!(
             fixture.list_failure_causes(),
@@ -99,6 +102,9 @@ fn further_notarized_views_do_not_extend_the_finalization_timeout() {
     fixture.deliver_notarized_block(&chain[0]);
     fixture.advance_time(400 * MILLISECOND);
     fixture.deliver_notarized_block(&chain[1]);
+    // A nullify vote rules out a wait for slow voters (L7).
+    let vote = Vote::nullify(Epoch(0), get_view(2, 2));
+    fixture.deliver_vote(fixture.list_voters(2)[0], vote);
     fixture.assert_nullified_after(350 * MILLISECOND, get_view(2, 2));
 }
 

@@ -46,7 +46,8 @@ fn large_blocks_are_finalized_stored_proven_and_downloaded() {
         let batch = change.build_batch(build_batch_id(cluster.get_true_unix_ms(), 0));
         finalize_batches(&mut cluster, &[batch.unwrap()]);
     }
-    let batches: Vec<_> = (0..8)
+    // The first blocks open the payload window.
+    let batches: Vec<_> = (0..20)
         .map(|_| cluster.build_batch(vec![build_transfer(0, 1, 1); MAX_TRANSFERS]))
         .collect();
     finalize_batches(&mut cluster, &batches);

@@ -1,4 +1,4 @@
-//! How T rises and falls while faulty validators withhold votes or advertise false delays (L7).
+//! Slow disks and outages while faulty validators withhold votes or advertise false delays (L7).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -219,9 +219,7 @@ fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_for_o
     }
 }
 
-/// Expected failure: the honest voters cannot tell this from an honest slow clock and a false delay, which must not raise T.
 #[test]
-#[should_panic(expected = "a slow disk stops finality")]
 fn finality_continues_with_a_needed_slow_disk_while_late_voters_advertise_slow_clocks() {
     for config in list_configs_of_seven_nodes() {
         let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
@@ -241,9 +239,7 @@ fn finality_continues_with_a_needed_slow_disk_while_late_voters_advertise_slow_c
     }
 }
 
-/// Expected failure: once T is 4 s, each term of the slow node or of a faulty one takes that long to fail.
 #[test]
-#[should_panic(expected = "a slow disk stops finality")]
 fn finality_continues_while_a_needed_slow_disk_and_a_faulty_validator_lead_in_turn() {
     for config in list_configs_of_seven_nodes() {
         let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
@@ -262,9 +258,9 @@ fn get_timeout_ms(cluster: &Cluster, node: NodeIndex) -> u128 {
     timeouts.view_timeout.as_millis()
 }
 
-/// Nodes 0 and 1 send only nullify votes, so T grows while node 2 is paused.
+/// Nodes 0 and 1 send only nullify votes, so terms fail while node 2 is paused.
 #[test]
-fn timeout_that_faulty_validators_raised_during_an_outage_ends_with_it() {
+fn faulty_validators_raise_no_timeout_during_an_outage() {
     for (seed, config) in list_configs_of_seven_nodes().enumerate() {
         let mut cluster = Cluster::new(config);
         cluster.start_all_nodes();
@@ -278,7 +274,7 @@ fn timeout_that_faulty_validators_raised_during_an_outage_ends_with_it() {
         );
         cluster.pause_node(2);
         cluster.run_for(Duration::from_secs(100));
-        assert_eq!(get_timeout_ms(&cluster, 3), 4000, "seed {seed}");
+        assert_eq!(get_timeout_ms(&cluster, 3), 600, "seed {seed}");
         let height = cluster.chain().get_height();
         cluster.resume_node(2);
         cluster.run_for(Duration::from_secs(1));
@@ -293,9 +289,9 @@ fn timeout_that_faulty_validators_raised_during_an_outage_ends_with_it() {
     }
 }
 
-/// Node 2 returns briefly while node 3 is paused, so no block is final between its two outages.
+/// Node 2 returns briefly while node 3 is paused, so no quorum runs between its two outages.
 #[test]
-fn timeout_that_faulty_validators_raised_during_a_second_outage_ends_with_it() {
+fn faulty_validators_raise_no_timeout_during_a_second_outage() {
     for (seed, config) in list_configs_of_seven_nodes().enumerate() {
         let mut cluster = Cluster::new(config);
         cluster.start_all_nodes();
@@ -304,15 +300,14 @@ fn timeout_that_faulty_validators_raised_during_a_second_outage_ends_with_it() {
         withhold_votes(&mut cluster, 2, withheld_kinds, 0);
         cluster.pause_node(2);
         cluster.run_for(Duration::from_secs(6));
-        let height = cluster.chain().get_height();
         for (paused_node, resumed_node, duration_s) in [(3, 2, 2), (2, 3, 60)] {
             cluster.pause_node(paused_node);
             cluster.run_for(Duration::from_secs(1));
             cluster.resume_node(resumed_node);
             cluster.run_for(Duration::from_secs(duration_s));
         }
-        assert_eq!(cluster.chain().get_height(), height, "seed {seed}");
-        assert_eq!(get_timeout_ms(&cluster, 4), 4000, "seed {seed}");
+        let height = cluster.chain().get_height();
+        assert_eq!(get_timeout_ms(&cluster, 4), 600, "seed {seed}");
         cluster.resume_node(2);
         cluster.run_for(Duration::from_secs(1));
         let timeouts_ms = [2, 3, 4, 5, 6].map(|node| get_timeout_ms(&cluster, node));
@@ -321,9 +316,9 @@ fn timeout_that_faulty_validators_raised_during_a_second_outage_ends_with_it() {
     }
 }
 
-/// Starts 7 nodes with long terms, and runs until node 3 has T = 4 s. The first two leaders send no proposals.
+/// Starts 7 nodes with long terms. The first two leaders send no proposals.
 /// Node 2 takes 800 ms per sync. Nodes 0 and 1 advertise a long delay, and withhold `withheld_kinds`.
-fn start_cluster_with_raised_timeout(withheld_kinds: &'static [VoteKind]) -> Cluster {
+fn start_cluster_with_slow_disk(withheld_kinds: &'static [VoteKind]) -> Cluster {
     let mut config = ClusterConfig::new(7);
     config.genesis.parameters = Parameters::for_new_network();
     let mut cluster = Cluster::new(config);
@@ -342,28 +337,30 @@ fn start_cluster_with_raised_timeout(withheld_kinds: &'static [VoteKind]) -> Clu
         }
         _ => FilterAction::Deliver,
     });
-    cluster.wait_until(Duration::from_secs(10), |cluster| {
-        get_timeout_ms(cluster, 3) == 4000
-    });
     cluster
 }
 
 #[test]
-fn timeout_stops_following_a_slow_disk_that_no_quorum_needs() {
-    let mut cluster = start_cluster_with_raised_timeout(&[]);
-    cluster.wait_until(Duration::from_secs(15), |cluster| {
-        get_timeout_ms(cluster, 3) == 600
-    });
+fn timeout_ignores_a_slow_disk_that_no_quorum_needs() {
+    let mut cluster = start_cluster_with_slow_disk(&[]);
+    for _ in 0..250 {
+        cluster.run_for(Duration::from_millis(100));
+        let timeout = cluster.get_consensus(3).unwrap().get_service_timeout();
+        assert_eq!(timeout.as_millis(), 600);
+    }
     assert!(cluster.get_consensus(2).unwrap().get_status().delay_ms > 120);
 }
 
 #[test]
-fn censor_is_suspected_within_2_s_while_the_timeout_follows_a_needed_slow_disk() {
-    let mut cluster = start_cluster_with_raised_timeout(&[VoteKind::Notarize, VoteKind::Finalize]);
+fn censor_is_suspected_within_2_s_while_voters_wait_for_a_needed_slow_disk() {
+    let mut cluster = start_cluster_with_slow_disk(&[VoteKind::Notarize, VoteKind::Finalize]);
     cluster.run_for(Duration::from_secs(20));
     let leader = cluster.get_leader(3).unwrap();
     let ingress = if leader == 3 { 4 } else { 3 };
-    assert_eq!(get_timeout_ms(&cluster, ingress), 4000);
+    cluster.wait_until(Duration::from_secs(10), |cluster| {
+        let consensus = cluster.get_consensus(ingress).unwrap();
+        consensus.get_finalization_timeout() > Duration::from_secs(4)
+    });
     cluster.add_filter(move |envelope| {
         if envelope.recipient == leader && envelope.payload.message.is_none() {
             FilterAction::Drop

@@ -1,0 +1,54 @@
+# A payload window that assumes no capacity
+
+## Problem
+
+The window had a minimum of 512 KiB, held two blocks, and grew by at most 1.4 per round trip. Late votes tripled the payload's cost for 30 s.
+That was too much for a link of 8 Mbit/s, and too little for one of 1 Gbit/s.
+
+## Roofline
+
+The leader sends (n − 1) / k times the payload, which is 2.4 with 13 validators. So 8 Mbit/s carry about 8,800 transfers/s in batches of 40, and 20 Mbit/s about 22,600.
+A block of 256 KiB takes 0.6 s to leave a leader with 8 Mbit/s, but its proposal may be only 150 ms late.
+
+On fast links, a block is sent, forwarded and executed in turn. With two blocks per window, each stage idles for most of the time.
+
+## Changes
+
+Simulator, 13 validators in four regions, one seed each.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| No penalty for late votes; four blocks per window; growth by the delay beyond the round trip | 8,000 singles/s with stale votes, p99 | 7,374 ms | 646 ms |
+| The window starts at 160 KiB, and a new leader halves it | 4,000/s on 8 Mbit/s, p99 | 19,603 ms | 1,376 ms |
+| A target delay of 3T / 4 instead of T / 2, with short subscriptions | 15,000/s on 20 Mbit/s, p99 | 15,503 ms | 1,240 ms |
+| The target alone | the same | 15,503 ms | 18,353 ms |
+| A term's first block takes a quarter of the window | 4,000/s on 8 Mbit/s: votes to end a term for a late proposal | 41 | 3 |
+
+With the service rule's verdicts ignored, the first three changes and the relay's flow control carried an overload without a failed term:
+5,900 transfers/s on 8 Mbit/s, and 19,100 on 20 Mbit/s.
+
+Protocol version 5 sets W to 16. Any formula in bytes and delay gave at least that, so the window alone now limits the pipeline.
+A validator that has lost its disk waits for up to eleven more blocks before it serves.
+
+With four blocks per window, a backlog on 100 Mbit/s links drained in blocks of 500 KB, and new batches took up to 1,061 ms. With six, they took 1,045 ms. A window now holds eight,
+but no block is limited to less than 2.5 times its votes while half of the window allows that.
+
+## Shard subscriptions
+
+Late shards looked withheld, and a second shortage subscribed to every peer for a minute. That raised each voter's upload from 1.4 to 2.4 times the payload, in an overload.
+31 validators at 10,000 transfers/s:
+
+| An added subscription lasts | `withhold-votes`, p99 | `silent-leader`, KB/s per validator |
+|---|---|---|
+| A minute, also after a failed term | 824 ms | 841 |
+| 2 s | 893 ms | 684 |
+| 10 s | 839 ms | 684 |
+
+The chosen rule has neither cost. An addition lasts for 2 s, and until the replaced peer sends a shard again. A peer that was only late has done so by then.
+
+## Wrong guesses
+
+- **Voters would measure what the leader measures.** They miss the leader's upload, so their windows were up to three times too large on narrow links. Every validator therefore halves its window with each term.
+- **The service rule could expect just the smallest window.** With 160 KiB instead of 512, a leader with ten padders starved a participant for 59 s.
+- **A fixed target delay suits a starved machine.** The window then shrank for lateness that everyone had, and the service rule suspected the leader.
+- **A small budget is harmless.** A batch of 4,000 transfers never fitted, so the window never grew. The leader now rebuilds a half-empty block with a larger budget.

@@ -1,0 +1,46 @@
+# Four timeout rules instead of a dozen
+
+## Problem
+
+L7 had grown by one exception per bug: two medians, a quorum delay after two short terms, a list of peers that omit votes, an awaited delay with
+its own list of credible suspicions, and a backoff that a returning peer undid once. It had 23 fields in three types. Three cases still stopped finality for 18 to 40 s,
+and 10 s of CPU contention ended three honest terms.
+
+## The observation
+
+Most of those rules raised T so that a slow voter would not cost the leader its term. But the validators need not know who is slow.
+Once f + 1 honest validators have voted for a block, the others recover it without the leader. Otherwise f + 1 honest validators lack it, and they suspect the leader.
+So a voter can simply wait until f + 1 peers suspect. T stays at 600 ms, and a silent leader is replaced as fast as before, even beside a slow disk.
+
+## Measurements
+
+Simulator, with f validators down. The first leader gets the slow disk. Each cell has the failed honest terms in 60 s for seeds 0 to 2, and the slowest transfer in seconds.
+
+| Rules | 4 validators, 500 ms | 4, 1,000 ms | 7, 1,000 ms | 13, 1,000 ms |
+|---|---|---|---|---|
+| Release 0.4.0 | 2, 3, 2; 3.8 | 2, 3, 2; 7.4 | 2, 1, 2; 9.9 | 2, 3, 2; 10.3 |
+| Median, wait and backoff (seed 0) | 20; 6.5 | | 17; 29.2 | |
+| The service rule slows during a wait | 1, 3, 4; 5.4 | 11, 10, 14; 14.9 | 2, 1, 2; 9.9 | 3, 3, 2; 11.8 |
+| Own lateness extends own timeouts, once | 1, 5, 1; 3.6 | 7, 3, 4; 8.9 | the same | the same |
+| Twice | 1, 0, 0; 4.0 | 9, 1, 1; 9.2 | the same | the same |
+| **Three times** | 0, 0, 0; 4.0 | 0, 0, 0; 7.2 | the same | the same |
+
+With four validators, the slow one now keeps its own term, so the median transfer takes 4.0 s instead of 3.1 s.
+
+With 13 validators, corrupted messages and 0.5% of a core for 10 s, seeds 0 to 2 lost eight honest terms without the extension. They lost three with a factor of 1, and one with a factor of 2, 3 or 5.
+In that last case the leader's step was the first work after the onset, so no voter could have noticed anything.
+
+Two expected failures now pass: a slow disk and a faulty validator that lead in turn, and late voters that advertise slow clocks.
+
+## Wrong guesses and rejected options
+
+- **The wait alone is not enough.** The service rule took the late finality for censorship, and f + 1 such suspicions ended the wait.
+- **Waiting without a live quorum** made a partition look like censorship for the same reason.
+- **One progress timer of 2T, and backoff from the second failure** (prototyped earlier) doubled the p99 with a silent leader, from 0.8 to 1.7 s.
+- **Advertising the measured wait**, so that T follows what a quorum reports, was rejected on paper. A leader can delay a different third of the voters in each block.
+- **Resetting the backoff after a full wait** was rejected on paper too. A faulty leader could then keep T low in a network that needs the raise. Lowering the count by one
+  still keeps T at 600 ms through an outage, where honest leaders are the majority.
+
+## Open
+
+Votes for other blocks look like the victims of an equivocating leader. Waiting despite them would give each such leader 5 s.
