@@ -34,8 +34,8 @@ list_validators() {
 
 # Restricts accounts that the witness pays often. Participant 0 owns the first 500.
 restrict_accounts() {
-    "$SALTMARSH" account set-status 1 closed --config "$network/participants/0.toml"
-    "$SALTMARSH" account set-status 2 acceptance_required --config "$network/participants/0.toml"
+    "$SALTMARSH" account set-status 1 closed --config "$network/client.toml"
+    "$SALTMARSH" account set-status 2 acceptance_required --config "$network/client.toml"
     "$SALTMARSH" account freeze 3 --config "$network/authority.toml"
 }
 
