@@ -1114,7 +1114,9 @@ def read_receipt_claim(reader: Reader) -> tuple[list[Receipt], JsonObject | None
     operation = read_operation(reader) if reader.read_kind("content kind", 2) else None
     transfers: list[Transfer] = []
     if operation is None:
+        list_start = reader.offset
         transfers = reader.read_list(read_transfer, MAX_TRANSFER_COUNT)
+        require(reader.offset - list_start <= 150_000, "a batch's transfers exceed 150000 bytes")
         require(transfers, "a batch has no transfers")
         require("is_linked" not in transfers[-1].fields, "a batch ends with a linked transfer")
     digest = hash_parts(b"SM1:BODY", reader.get_bytes_since(start))

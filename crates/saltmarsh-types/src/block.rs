@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use saltmarsh_crypto::{Digest, hash_bytes, merkle};
 
-use crate::codec::write_varint;
+use crate::codec::{check_limit, write_varint};
 use crate::{Batch, Decode, DecodeError, Encode, Header, Outcome, Reader, hash_receipts};
 
 /// Largest payload, in bytes: it holds 4,000 batches of one transfer under any signature scheme,
@@ -47,21 +47,6 @@ pub fn decode_payload_with_limit(
         batches.push(batch);
     }
     Ok(batches)
-}
-
-pub(crate) fn check_limit(
-    field: &'static str,
-    value: usize,
-    limit: usize,
-) -> Result<usize, DecodeError> {
-    if value > limit {
-        return Err(DecodeError::LimitExceeded {
-            field,
-            value: value as u64,
-            limit: limit as u64,
-        });
-    }
-    Ok(value)
 }
 
 /// A header and its payload of `header.payload_size` bytes.

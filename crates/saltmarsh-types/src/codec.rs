@@ -209,6 +209,21 @@ impl Reader {
     }
 }
 
+pub(crate) fn check_limit(
+    field: &'static str,
+    value: usize,
+    limit: usize,
+) -> Result<usize, DecodeError> {
+    if value > limit {
+        return Err(DecodeError::LimitExceeded {
+            field,
+            value: value as u64,
+            limit: limit as u64,
+        });
+    }
+    Ok(value)
+}
+
 #[inline]
 pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use saltmarsh_crypto::{Digest, hash_parts, merkle};
 
-use crate::block::check_limit;
+use crate::codec::check_limit;
 use crate::{
     Decode, DecodeError, Encode, Epoch, Height, MAX_VALIDATORS, Reader, View,
     define_format_version, get_max_faulty, impl_struct_codec,

@@ -90,6 +90,23 @@ impl Fixture {
 }
 
 #[test]
+fn finds_a_transfer_by_its_original_reference() {
+    let (file_system, store, _) = generate_chain(32, 1, |_| {
+        build_transfer(0, 1, 1).with_options(saltmarsh_types::TransferOptions {
+            original_reference: Some(build_reference(7)),
+            ..Default::default()
+        })
+    });
+    store.update_reference_index(|| true).unwrap();
+    assert_eq!(list_files_in(&file_system, DIRECTORY).len(), 1);
+    let found = store.find_reference_candidates(build_reference(7), Height(0));
+    assert_eq!(
+        found.unwrap().unwrap().heights,
+        Vec::from_iter((1..32).map(Height))
+    );
+}
+
+#[test]
 fn matches_a_scan_in_a_quarter_of_the_smallest_payloads() {
     for (tip, transfers_per_block, expected_file_count) in
         [(8192 + 512 + 70, 1, 4), (2100, 200, 5), (550, 3999, 2)]

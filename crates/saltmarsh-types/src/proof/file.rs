@@ -125,7 +125,7 @@ impl Encode for Proof {
 
 impl Decode for Proof {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        crate::block::check_limit("proof size", reader.remaining(), MAX_PROOF_FILE_BYTES)?;
+        crate::codec::check_limit("proof size", reader.remaining(), MAX_PROOF_FILE_BYTES)?;
         FileKind::Proof.read_prefix::<ProofFileVersion>(reader)?;
         Ok(Self {
             finalization: reader.read()?,

@@ -43,6 +43,23 @@ fn batch_cannot_end_with_a_linked_transfer() {
     assert_error_contains(BatchContent::from_bytes(bytes), "no next transfer");
 }
 
+#[test]
+fn options_cannot_make_a_batch_larger_than_the_largest_plain_one() {
+    let reference = Reference::from_slice(&[1; 16]).unwrap();
+    let plain = build_transfer(u32::MAX, u32::MAX, u64::MAX).with_reference(reference);
+    let largest = plain.clone().with_options(TransferOptions {
+        deadline_ms: Some(0),
+        message_digest: Some(Digest::ZERO),
+        original_reference: Some(reference),
+        is_linked: false,
+    });
+    let decode =
+        |transfers| BatchContent::from_bytes(BatchContent::Transfers(transfers).to_bytes());
+    assert!(decode(vec![plain; MAX_TRANSFERS]).is_ok());
+    assert!(decode(vec![largest.clone(); 1612]).is_ok());
+    assert_error_contains(decode(vec![largest; 1613]), "exceeds the limit 150000");
+}
+
 proptest! {
     #[test]
     fn each_transfer_has_one_encoding(flags in 0..32u8, fields in any::<[[u8; 24]; 3]>()) {

@@ -245,7 +245,12 @@ impl Batch {
                         reference_count: reader.read_u64()?,
                     });
                 }
+                let list_start = reader.remaining;
                 transfers = reader.read_list(MAX_TRANSFER_COUNT, Transfer::decode)?;
+                ensure!(
+                    reader.get_consumed_bytes(list_start).len() <= 150_000,
+                    "the transfers of batch {key} exceed 150,000 bytes"
+                );
                 ensure!(
                     transfers.last().is_some_and(|last| !last.options.is_linked),
                     "batch {key} has no transfer, or ends with a linked one"

@@ -261,7 +261,8 @@ impl Traffic {
                 transfer.reference = Some(sample_recurring_reference(rng, scheduled_us));
             }
         }
-        if self.has_version_5 && rng.random_bool(0.5) {
+        // A larger batch with options could exceed the size limit.
+        if self.has_version_5 && transfers.len() <= 1600 && rng.random_bool(0.5) {
             add_options(rng, &mut transfers, scheduled_us, now_ms);
         }
         // A signature for another network is well-formed but invalid.
