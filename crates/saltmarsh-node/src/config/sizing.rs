@@ -13,6 +13,9 @@ const MIN_CONNECTIONS: usize = 1024;
 const MAX_CONNECTIONS: usize = 16_384;
 /// Of `max_memory_bytes`, of which connections get half.
 const MEMORY_BYTES_PER_CONNECTION: usize = 1 << 20;
+/// Per byte of `max_payload_bytes_per_s`. A validator can then hold two seconds of the whole
+/// network's batches of one transfer, while they wait for their acknowledgements.
+const MEMORY_BYTES_PER_PAYLOAD_BYTE: usize = 40;
 /// The API's clients get at most this fraction of the machine's memory.
 const API_MEMORY_DIVISOR: usize = 3;
 /// One address gets this fraction of all connections, because a proxy represents many clients.
@@ -50,11 +53,17 @@ pub(crate) struct ApiLimits {
 }
 
 impl ApiConfig {
-    pub(crate) fn derive_limits(&self, machine: Machine, participant_count: usize) -> ApiLimits {
+    pub(crate) fn derive_limits(
+        &self,
+        machine: Machine,
+        parameters: &Parameters,
+        participant_count: usize,
+    ) -> ApiLimits {
         let needed_count = (CONNECTIONS_PER_PARTICIPANT * participant_count)
             .clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_memory_bytes = self.max_memory_bytes.unwrap_or_else(|| {
             (self.max_connections.unwrap_or(needed_count) * MEMORY_BYTES_PER_CONNECTION)
+                .max(MEMORY_BYTES_PER_PAYLOAD_BYTE * parameters.max_payload_bytes_per_s as usize)
                 .min(machine.memory_bytes / API_MEMORY_DIVISOR)
                 .max(MIN_CONNECTIONS * MEMORY_BYTES_PER_CONNECTION)
         });
@@ -93,6 +102,7 @@ mod tests {
         // Memory in MiB, connections, connections per address, and the cache in MB.
         for (memory_gib, profile, participant_count, expected) in [
             (128, None, 3, [1024, 1024, 256, 20]),
+            (16, fast, 3, [3814, 1024, 256, 200]),
             (16, fast, 2000, [5461, 5461, 1365, 200]),
             (128, fast, 2000, [8000, 8000, 2000, 200]),
             (128, None, 100_000, [16_384, 16_384, 4096, 20]),
@@ -103,7 +113,8 @@ mod tests {
             };
             let parameters = Parameters::default()
                 .apply_profile(profile, saltmarsh_types::ProtocolVersion::LATEST);
-            let limits = ApiConfig::default().derive_limits(machine, participant_count);
+            let limits =
+                ApiConfig::default().derive_limits(machine, &parameters, participant_count);
             let actual = [
                 limits.max_memory_bytes >> 20,
                 limits.max_connections,
@@ -123,7 +134,7 @@ mod tests {
             max_connections: 8,
             max_connections_per_address: 256,
         };
-        let limits = config.derive_limits(Machine::detect(), 2000);
+        let limits = config.derive_limits(Machine::detect(), &Parameters::default(), 2000);
         assert_eq!(limits, expected);
     }
 }

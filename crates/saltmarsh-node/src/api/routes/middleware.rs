@@ -45,7 +45,9 @@ pub(super) async fn handle_request(
             .headers_mut()
             .insert(FINALIZED_HEIGHT_HEADER, height.0.into());
     }
-    api.node.metrics.record_response(response.status().as_u16());
+    api.node
+        .metrics
+        .record_responses(response.status().as_u16(), 1);
     response
 }
 

@@ -41,8 +41,6 @@ use crate::state::NodeState;
 
 const MAX_QUEUED_JOBS: usize = 1024;
 const MAX_SCANS: usize = 1024;
-/// The entries of one batch in the queues and indexes of a stream, and in [`BatchWaiters`].
-pub const STREAMED_BATCH_MEMORY_BYTES: usize = 384;
 
 /// The division of `api.max_memory_bytes`. The rest is for the workers' current steps.
 pub struct MemoryBudget {
@@ -97,8 +95,8 @@ pub struct ApiState {
     /// The encoding, which all responses share. It is constant while the block store is open.
     pub restart_history: Bytes,
     pub waiters: Arc<Capacity>,
-    /// They can use half of `submission_bytes`, so that their answers fit too.
-    pub streamed_batches: Arc<Capacity>,
+    /// The part of `submission_bytes` that streamed batches can use, so that their answers fit too.
+    pub streamed_bytes: Arc<Capacity>,
     pub submission_jobs: Arc<Capacity>,
     pub read_jobs: Arc<Capacity>,
     pub scan_jobs: Arc<Capacity>,
@@ -143,9 +141,9 @@ impl ApiState {
             scans: Capacity::new("feed consumers and statements", MAX_SCANS),
             requests: Capacity::new("concurrent requests", max_requests),
             waiters: Capacity::new("requests that wait for finality", max_requests),
-            streamed_batches: Capacity::new(
-                "streamed batches without an answer",
-                budget.submission_bytes / 2 / STREAMED_BATCH_MEMORY_BYTES,
+            streamed_bytes: Capacity::new(
+                "bytes for streamed batches",
+                budget.submission_bytes / 2,
             ),
             submission_jobs: Capacity::new("queued batch operations", max_requests),
             read_jobs: Capacity::new("queued proofs and disk reads", MAX_QUEUED_JOBS),

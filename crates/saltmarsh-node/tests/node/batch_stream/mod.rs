@@ -175,14 +175,13 @@ async fn refuses_batches_beyond_the_share_of_a_client_with_a_retry_time() {
     let batches = vec![cluster.sign_batch(&[(0, 10, 5)]); 17_000];
     let mut stream = DuplexStream::open(&cluster, "").await;
     stream.submit_batches(&batches).await;
-    let Answer::Refused(error) = stream.read_answer(16_999).await else {
-        panic!("the last batch was accepted");
-    };
-    assert_eq!(
-        (error.code, error.retry_after_ms),
-        (ErrorCode::Overloaded, Some(250))
-    );
-    assert!(stream.transcript.answers.len() < 1000);
+    // The share of 6 MiB holds 16,384 admitted batches, or 5,700 that are still queued.
+    let answers = &stream.transcript.answers;
+    assert!((616..11_300).contains(&answers.len()), "{}", answers.len());
+    for answer in answers.values() {
+        assert_eq!(get_refusal_code(answer), Some(ErrorCode::Overloaded));
+        assert!(matches!(answer, Answer::Refused(error) if error.retry_after_ms == Some(250)));
+    }
     drop(stream);
     let mut stream = DuplexStream::open(&cluster, "").await;
     wait_until("the share is released", async || {

@@ -17,9 +17,10 @@ use tokio::time::Instant;
 
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::services::context::RequestContext;
-use crate::api::state::STREAMED_BATCH_MEMORY_BYTES;
 use crate::api::state::capacity::Permit;
 
+/// The entries of one batch in the queues and indexes of a stream, and in the index of all waiters.
+const BATCH_MEMORY_BYTES: usize = 384;
 /// The bounds of one step. Other clients wait for it.
 const MAX_GROUP_BATCHES: usize = 128;
 const MAX_GROUP_BYTES: usize = 128 << 10;
@@ -50,7 +51,9 @@ pub struct StreamInput {
     /// The batch counts at the oldest and the latest probe without an answer.
     probes: Option<(u64, u64)>,
     end: Option<ApiResult<()>>,
+    /// For the batches.
     batch_permit: Permit,
+    /// For the batches and the incomplete frame.
     memory_permit: Permit,
     pub sends_certificates: bool,
     /// The arrival of the first byte of the incomplete frame.
@@ -69,7 +72,7 @@ impl StreamInput {
             returned_count: 0,
             probes: None,
             end: None,
-            batch_permit: context.reserve_units(&context.api.streamed_batches, 0)?,
+            batch_permit: context.reserve_units(&context.api.streamed_bytes, 0)?,
             memory_permit: context.reserve_memory(0)?,
             sends_certificates: true,
             frame_started_at: None,
@@ -103,10 +106,10 @@ impl StreamInput {
     /// of their `retained_bytes`.
     pub fn release_reservations(&mut self, waiting_count: usize, retained_bytes: usize) {
         let batch_count = self.queued_count + waiting_count;
-        self.batch_permit.reduce_to(batch_count);
-        let byte_count = self.queued_bytes + self.decoder.get_buffer_bytes() + retained_bytes;
+        let byte_count = self.queued_bytes + retained_bytes + batch_count * BATCH_MEMORY_BYTES;
+        self.batch_permit.reduce_to(byte_count);
         self.memory_permit
-            .reduce_to(byte_count + batch_count * STREAMED_BATCH_MEMORY_BYTES);
+            .reduce_to(byte_count + self.decoder.get_buffer_bytes());
         if self.queue.is_empty() {
             self.queue.shrink_to(MAX_GROUP_BATCHES / 8);
         }
@@ -204,10 +207,11 @@ impl StreamInput {
     fn enqueue_batches(&mut self, batches: Vec<Bytes>) {
         let byte_count: usize = batches.iter().map(Bytes::len).sum();
         let previous_count = self.batch_permit.get_count();
-        let reservation = self.batch_permit.add_units(batches.len()).and_then(|()| {
-            let overhead_bytes = batches.len() * STREAMED_BATCH_MEMORY_BYTES;
-            self.memory_permit.add_units(byte_count + overhead_bytes)
-        });
+        let memory_bytes = byte_count + batches.len() * BATCH_MEMORY_BYTES;
+        let reservation = self
+            .batch_permit
+            .add_units(memory_bytes)
+            .and_then(|()| self.memory_permit.add_units(memory_bytes));
         if let Err(error) = reservation {
             self.batch_permit.reduce_to(previous_count);
             return self.enqueue_refusal(batches.len() as u32, error);

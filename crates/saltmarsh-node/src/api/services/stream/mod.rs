@@ -13,7 +13,6 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use saltmarsh_api::ErrorCode;
-use saltmarsh_api::stream::ResponseFrame;
 use saltmarsh_types::{Batch, Decode, Finalization};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
@@ -237,8 +236,7 @@ impl BatchStream<'_> {
         self.queued_lookups.extend(answer.lookups);
         if !answer.acknowledgement.batches.is_empty() {
             self.write_certificate(&answer.finalization);
-            self.output
-                .write_frame(&ResponseFrame::Acknowledgement(answer.acknowledgement));
+            self.output.write_acknowledgement(answer.acknowledgement);
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
 //! Collects the response frames of a stream into chunks, whose memory is reserved until they are sent.
 
+use axum::http::StatusCode;
 use bytes::Bytes;
-use saltmarsh_api::stream::{Frame, Progress, Refusal, ResponseFrame, write_status_frame};
+use saltmarsh_api::stream::{
+    Acknowledgement, Frame, Progress, Refusal, ResponseFrame, write_status_frame,
+};
 use saltmarsh_api::{ErrorResponse, Readiness};
 use saltmarsh_types::{Encode, Finalization};
 use tokio::sync::mpsc::UnboundedSender;
@@ -59,11 +62,20 @@ impl<'a> StreamOutput<'a> {
         self.sender.closed().await;
     }
 
-    pub fn write_frame(&mut self, frame: &ResponseFrame) {
+    pub fn write_acknowledgement(&mut self, acknowledgement: Acknowledgement) {
+        self.record_answers(
+            StatusCode::OK.as_u16(),
+            acknowledgement.batches.len() as u64,
+        );
+        self.write_frame(&ResponseFrame::Acknowledgement(acknowledgement));
+    }
+
+    fn write_frame(&mut self, frame: &ResponseFrame) {
         frame.write_frame(self.get_buffer());
     }
 
     pub fn write_status(&mut self, sequence: u64, response_json: &[u8]) {
+        self.record_answers(StatusCode::OK.as_u16(), 1);
         write_status_frame(self.get_buffer(), sequence, response_json);
     }
 
@@ -101,6 +113,7 @@ impl<'a> StreamOutput<'a> {
     }
 
     pub fn write_refusal(&mut self, first_sequence: u64, batch_count: u32, error: ApiError) {
+        self.record_answers(error.code().http_status(), batch_count.into());
         let error = self.add_height(error);
         if let Some(last) = &mut self.refusal
             && last.first_sequence + u64::from(last.batch_count) == first_sequence
@@ -136,10 +149,16 @@ impl<'a> StreamOutput<'a> {
 
     /// Ends the response with `error`. The request's own reservation covers that frame.
     pub fn end_with_error(mut self, error: ApiError) {
+        tracing::debug!(error = %error.0, "a batch stream ends early");
+        self.record_answers(error.code().http_status(), 1);
         // The client learns from the last frame that other answers may be missing.
         let _ = self.flush();
         self.write_frame(&ResponseFrame::End(self.add_height(error)));
         let _ = self.sender.send(self.buffer.into());
+    }
+
+    fn record_answers(&self, status: u16, count: u64) {
+        self.context.node().metrics.record_responses(status, count);
     }
 
     fn is_ready(&self) -> bool {
