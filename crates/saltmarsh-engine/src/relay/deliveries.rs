@@ -21,6 +21,7 @@ pub(super) enum Stage {
 /// What this validator has done to give a leader one batch.
 pub(super) struct Delivery {
     pub verified: VerifiedBatch,
+    pub size: QueueSize,
     pub stage: Stage,
     pub is_own: bool,
     /// Whether it is an own batch that was ever sent, and so uses the credit.
@@ -48,11 +49,11 @@ impl Delivery {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.verified.batch().encoding().len()
+        self.size.size_bytes
     }
 
     pub fn cost(&self) -> usize {
-        QueueSize::from_batch(self.verified.batch()).cost()
+        self.size.cost()
     }
 }
 

@@ -45,12 +45,13 @@ impl LeaderLink {
         if !is_own && step.is_expiring(batch) {
             return;
         }
-        let is_large = batch.encoding().len() > step.limits.small_batch_bytes().max(credit / 2);
+        let is_large = pending.size.size_bytes > step.limits.small_batch_bytes().max(credit / 2);
         if is_own && is_large {
             self.urgent_offers.push(batch.key());
         }
         let delivery = Delivery {
             verified: pending.verified.clone(),
+            size: pending.size,
             stage: Stage::Unsent,
             is_own,
             is_outstanding: false,

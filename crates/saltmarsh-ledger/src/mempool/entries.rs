@@ -3,38 +3,29 @@
 //! A new tip or finalized block changes only the entries of its own batches. All entries are classified again
 //! only if one can have become invalid, or if the new tip does not extend the previous one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use saltmarsh_types::{Batch, BatchKey, Digest, Height};
+use saltmarsh_types::{Batch, BatchKey, Digest, Height, Operation};
 
+use super::backlogs::Backlogs;
 use super::capacity::Occupancy;
 use super::governance::GovernanceSlots;
-use super::pending::PendingSet;
+use super::slots::{Entry, Slots};
 use super::{PendingBatch, QueueSize, Source};
 use crate::admission::{check_admission, is_governance};
 use crate::state::{BlockState, is_expired};
 use crate::{Ledger, VerifiedBatch};
 
-pub(super) struct Entry {
-    pub content: PendingBatch,
-    /// The height at which the tip's chain contains the batch's key.
-    executed_height: Option<Height>,
-    /// Whether the tip's chain lacks the batch and can still contain it.
-    pub is_pending: bool,
-    /// Whether it counts toward a full block while it is pending.
-    is_eligible: bool,
-}
-
-impl Entry {
-    /// Whether a descendant of `state` can contain the batch, unless it has executed.
-    fn is_valid_after(&self, state: &BlockState) -> bool {
-        let key = self.content.batch().key();
-        !is_expired(state.parameters(), &key, state.header.timestamp_ms)
-            && self.content.verified.has_current_key(state)
-    }
+/// Applying `removed` and then `added` keeps a copy of the pending batches current.
+#[derive(Debug, Default)]
+pub struct PendingChanges {
+    pub removed: Vec<BatchKey>,
+    /// In order of arrival. A batch is added again if the tip moves to a branch without it.
+    pub added: Vec<PendingBatch>,
+    /// The cost of the clients' batches that the tip's chain has gained.
+    pub executed_ingress_cost: usize,
 }
 
 #[derive(Default)]
@@ -47,9 +38,13 @@ pub(super) struct Queue {
 pub(super) struct Totals {
     /// The held batches of clients, and of peers.
     queues: [Queue; 2],
-    pub pending: PendingSet,
+    pub pending: QueueSize,
     pub pending_ingress: Occupancy,
     pub eligible: Occupancy,
+    /// Those of the pending entries that have priority.
+    pub priority_keys: BTreeSet<BatchKey>,
+    /// Without the additions.
+    changes: PendingChanges,
 }
 
 impl Totals {
@@ -65,14 +60,18 @@ impl Totals {
         if mem::replace(&mut entry.is_pending, is_pending) == is_pending {
             return;
         }
-        let content = &entry.content;
+        let (content, key) = (&entry.content, entry.content.batch().key());
         let update_size = if is_pending {
-            self.pending.insert_batch(content.clone());
+            self.pending += content.size;
+            self.priority_keys.extend(entry.has_priority.then_some(key));
             Occupancy::add_size
         } else {
-            self.pending.remove_batch(content.index);
+            self.pending -= content.size;
+            self.priority_keys.remove(&key);
+            let was_reported = mem::take(&mut entry.is_reported);
+            self.changes.removed.extend(was_reported.then_some(key));
             if content.source == Source::Client && entry.executed_height.is_some() {
-                self.pending.executed_ingress_cost += content.size.cost();
+                self.changes.executed_ingress_cost += content.size.cost();
             }
             Occupancy::subtract_size
         };
@@ -94,16 +93,43 @@ impl Totals {
     }
 }
 
+/// What the chain's progress needs to find the entries that it changes.
+struct ChainIndex {
+    /// The keys of the entries that have an `executed_height`.
+    executed_keys: BTreeMap<Height, Vec<BatchKey>>,
+    /// No entry becomes invalid before this block time, unless keys or parameters change.
+    valid_before_ms: u64,
+}
+
+impl ChainIndex {
+    const EMPTY: Self = Self {
+        executed_keys: BTreeMap::new(),
+        valid_before_ms: u64::MAX,
+    };
+
+    /// Derives the state of `entry` from its `executed_height` and `tip`.
+    fn classify_entry(&mut self, entry: &mut Entry, tip: &BlockState, totals: &mut Totals) {
+        let (batch, source) = (entry.content.batch(), entry.content.source);
+        totals.get_queue_mut(source).governance.add_batch(batch);
+        self.valid_before_ms = get_valid_before_ms(tip, batch).min(self.valid_before_ms);
+        if let Some(height) = entry.executed_height {
+            let keys = self.executed_keys.entry(height).or_default();
+            keys.push(batch.key());
+        }
+        let is_pending = entry.executed_height.is_none() && is_valid_after(entry, tip);
+        totals.set_pending(entry, is_pending);
+    }
+}
+
 pub(super) struct Entries {
     pub tip: Arc<BlockState>,
     finalized: Arc<BlockState>,
-    pub by_key: HashMap<BatchKey, Entry>,
+    pub slots: Slots,
+    pub backlogs: Backlogs,
     pub totals: Totals,
-    /// The keys of the entries that have an `executed_height`.
-    executed_keys: BTreeMap<Height, Vec<BatchKey>>,
-    next_index: u64,
-    /// No entry becomes invalid before this block time, unless keys or parameters change.
-    valid_before_ms: u64,
+    chain_index: ChainIndex,
+    /// The pending entries below this index are reported.
+    first_unreported_index: u64,
 }
 
 impl Entries {
@@ -111,11 +137,11 @@ impl Entries {
         Self {
             tip: finalized.clone(),
             finalized,
-            by_key: HashMap::default(),
+            slots: Slots::default(),
+            backlogs: Backlogs::default(),
             totals: Totals::default(),
-            executed_keys: BTreeMap::new(),
-            next_index: 0,
-            valid_before_ms: u64::MAX,
+            chain_index: ChainIndex::EMPTY,
+            first_unreported_index: 0,
         }
     }
 
@@ -123,51 +149,60 @@ impl Entries {
     pub fn insert_batch(&mut self, verified: VerifiedBatch, source: Source, now_ms: u64) {
         let (batch, parameters) = (verified.batch(), self.tip.parameters());
         let (key, size) = (batch.key(), QueueSize::from_batch(batch));
-        // A governance batch can wait for its epoch, and an expiring one may miss any block.
-        let is_eligible = !is_governance(batch)
-            && *parameters.get_validity_range(&key.id).end()
-                >= now_ms + parameters.view_timeout_ms.min(parameters.batch_ttl_ms / 2);
         let mut entry = Entry {
+            executed_height: self.tip.find_batch_height(&key),
+            is_pending: false,
+            // A governance batch can wait for its epoch, and an expiring one may miss any block.
+            is_eligible: !is_governance(batch)
+                && *parameters.get_validity_range(&key.id).end()
+                    >= now_ms + parameters.view_timeout_ms.min(parameters.batch_ttl_ms / 2),
+            has_priority: is_governance(batch)
+                || matches!(
+                    batch.operation(),
+                    Some(Operation::SuspendParticipant { .. })
+                ),
+            is_reported: false,
             content: PendingBatch {
                 verified,
                 source,
-                arrival_ms: now_ms,
-                index: self.next_index,
                 size,
+                arrival_ms: now_ms,
             },
-            executed_height: self.tip.find_batch_height(&key),
-            is_pending: false,
-            is_eligible,
         };
-        self.next_index += 1;
+        self.remove_batch(&key);
         let queue = self.totals.get_queue_mut(source);
         queue.occupancy.add_size(key.participant, size);
-        self.classify_entry(&mut entry);
-        if let Some(mut replaced) = self.by_key.insert(key, entry) {
-            self.totals.subtract_entry(&mut replaced);
+        self.chain_index
+            .classify_entry(&mut entry, &self.tip, &mut self.totals);
+        self.slots.push_entry(entry);
+        self.compact_slots();
+    }
+
+    pub fn remove_batch(&mut self, key: &BatchKey) -> Option<Entry> {
+        let mut entry = self.slots.remove_entry(key)?;
+        self.totals.subtract_entry(&mut entry);
+        Some(entry)
+    }
+
+    fn compact_slots(&mut self) {
+        if self.slots.compact() {
+            self.backlogs = Backlogs::default();
         }
     }
 
-    /// Derives the state of `entry` from its `executed_height` and the tip.
-    fn classify_entry(&mut self, entry: &mut Entry) {
-        let (batch, source) = (entry.content.batch(), entry.content.source);
-        self.totals
-            .get_queue_mut(source)
-            .governance
-            .add_batch(batch);
-        self.valid_before_ms = get_valid_before_ms(&self.tip, batch).min(self.valid_before_ms);
-        if let Some(height) = entry.executed_height {
-            let keys = self.executed_keys.entry(height).or_default();
-            keys.push(batch.key());
+    /// Without `reports_additions`, new batches are left to a later call.
+    pub fn take_changes(&mut self, reports_additions: bool) -> PendingChanges {
+        let mut changes = mem::take(&mut self.totals.changes);
+        if reports_additions {
+            let start_index =
+                mem::replace(&mut self.first_unreported_index, self.slots.end_index());
+            for entry in self.slots.list_entries_mut(start_index) {
+                if entry.is_pending && !mem::replace(&mut entry.is_reported, true) {
+                    changes.added.push(entry.content.clone());
+                }
+            }
         }
-        let is_pending = entry.executed_height.is_none() && entry.is_valid_after(&self.tip);
-        self.totals.set_pending(entry, is_pending);
-    }
-
-    pub fn remove_batch(&mut self, key: &BatchKey) {
-        if let Some(mut entry) = self.by_key.remove(key) {
-            self.totals.subtract_entry(&mut entry);
-        }
+        changes
     }
 
     /// Records the batches of the blocks from the current tip to `new_tip`. Returns false if they are unknown.
@@ -177,14 +212,14 @@ impl Entries {
             let Some(block) = ledger.get_block(&digest) else {
                 return false;
             };
-            let keys = self.executed_keys.entry(block.header.height).or_default();
+            let height = block.header.height;
+            let keys = self.chain_index.executed_keys.entry(height).or_default();
             for batch in &block.batches {
-                let Some(entry) = self.by_key.get_mut(&batch.key()) else {
-                    continue;
-                };
-                entry.executed_height = Some(block.header.height);
-                self.totals.set_pending(entry, false);
-                keys.push(batch.key());
+                if let Some(entry) = self.slots.find_entry_mut(&batch.key()) {
+                    entry.executed_height = Some(height);
+                    self.totals.set_pending(entry, false);
+                    keys.push(batch.key());
+                }
             }
             digest = block.header.parent;
         }
@@ -203,7 +238,7 @@ impl Entries {
         let previous_tip = mem::replace(&mut self.tip, tip.clone());
         let previous_finalized = mem::replace(&mut self.finalized, finalized.clone());
         if !is_extension
-            || tip.header.timestamp_ms >= self.valid_before_ms
+            || tip.header.timestamp_ms >= self.chain_index.valid_before_ms
             || !has_same_signers(&previous_tip, tip)
             || !has_same_signers(&previous_finalized, finalized)
         {
@@ -211,44 +246,53 @@ impl Entries {
                 finalized.validator_set.epoch() != previous_finalized.validator_set.epoch();
             self.classify_all_entries(is_extension, is_new_epoch);
         }
-        let unfinalized = self
-            .executed_keys
-            .split_off(&finalized.header.height.next());
-        let final_keys = mem::replace(&mut self.executed_keys, unfinalized);
+        let executed_keys = &mut self.chain_index.executed_keys;
+        let unfinalized = executed_keys.split_off(&finalized.header.height.next());
+        let final_keys = mem::replace(executed_keys, unfinalized);
         for key in final_keys.values().flatten() {
             self.remove_batch(key);
         }
+        self.compact_slots();
     }
 
     /// Also removes the entries that are invalid after the finalized block.
     fn classify_all_entries(&mut self, is_extension: bool, is_new_epoch: bool) {
-        self.executed_keys.clear();
-        self.valid_before_ms = u64::MAX;
+        (self.chain_index, self.backlogs) = (ChainIndex::EMPTY, Backlogs::default());
+        self.first_unreported_index = 0;
         for queue in &mut self.totals.queues {
             queue.governance = GovernanceSlots::default();
         }
-        let mut by_key = mem::take(&mut self.by_key);
-        by_key.retain(|key, entry| {
+        let (finalized, mut obsolete_keys) = (&self.finalized, Vec::new());
+        for entry in self.slots.list_entries_mut(0) {
+            let batch = entry.content.batch();
             if !is_extension {
-                entry.executed_height = self.tip.find_batch_height(key);
+                entry.executed_height = self.tip.find_batch_height(&batch.key());
             }
-            let (batch, finalized) = (entry.content.batch(), &self.finalized);
             let is_obsolete = entry
                 .executed_height
                 .is_some_and(|height| height <= finalized.header.height)
-                || !entry.is_valid_after(finalized)
+                || !is_valid_after(entry, finalized)
                 || (is_new_epoch
                     && is_governance(batch)
-                    && check_admission(finalized, batch, key.id.timestamp_ms()).is_err());
+                    && check_admission(finalized, batch, batch.key().id.timestamp_ms()).is_err());
             if is_obsolete {
-                self.totals.subtract_entry(entry);
+                obsolete_keys.push(batch.key());
             } else {
-                self.classify_entry(entry);
+                self.chain_index
+                    .classify_entry(entry, &self.tip, &mut self.totals);
             }
-            !is_obsolete
-        });
-        self.by_key = by_key;
+        }
+        for key in &obsolete_keys {
+            self.remove_batch(key);
+        }
     }
+}
+
+/// Whether a descendant of `state` can contain the batch of `entry`, unless it has executed.
+fn is_valid_after(entry: &Entry, state: &BlockState) -> bool {
+    let key = entry.content.batch().key();
+    !is_expired(state.parameters(), &key, state.header.timestamp_ms)
+        && entry.content.verified.has_current_key(state)
 }
 
 /// Any block can invalidate the approvals of a governance batch or of the authority.

@@ -3,12 +3,13 @@
 //! The mempool affects liveness only, because the block builder checks every candidate again.
 //! No thread holds the lock while it verifies signatures.
 
+mod backlogs;
 mod capacity;
 mod entries;
 mod governance;
-mod pending;
 mod pool;
 mod selection;
+mod slots;
 
 use std::collections::BTreeSet;
 use std::slice::from_ref;
@@ -17,10 +18,11 @@ use parking_lot::{Mutex, MutexGuard};
 use saltmarsh_types::{Batch, BatchKey, Digest, NOMINAL_BLOCK_INTERVAL_MS, View};
 
 pub use capacity::{COST_PER_TRANSFER, MempoolLimits, QueueSize, compute_fair_share};
-pub use pending::{PendingBatch, PendingChanges};
+pub use entries::PendingChanges;
 use pool::Pool;
 pub use pool::{Need, Source};
 use selection::Selector;
+pub use slots::PendingBatch;
 
 use crate::admission::is_governance;
 use crate::state::BlockState;
@@ -108,28 +110,15 @@ impl Mempool {
 
     /// The checks that precede signature verification. Returns `None` if `batch` needs it.
     pub fn check_submission(&self, batch: &Batch) -> Result<Option<Admission>, SubmitError> {
-        let mut checks = self.check_unverified(from_ref(batch), Source::Client);
-        checks.remove(0).transpose()
+        self.check_execution(batch)?;
+        let result = self.pool.lock().check_unverified(batch, Source::Client);
+        result.map_err(|cause| self.build_refusal(cause))
     }
 
-    /// Returns `None` for each batch that needs verification.
-    fn check_unverified(
-        &self,
-        batches: &[Batch],
-        source: Source,
-    ) -> Vec<Option<Result<Admission, SubmitError>>> {
+    fn check_execution(&self, batch: &Batch) -> Result<(), BatchError> {
         let finalized = self.reader.get_state();
-        let find_height = |batch: &Batch| finalized.state.find_batch_height(&batch.key());
-        let heights = Vec::from_iter(batches.iter().map(find_height));
-        let pool = self.pool.lock();
-        let check_batch = |(batch, height)| match height {
-            Some(height) => Some(Err(BatchError::AlreadyExecuted(height).into())),
-            None => pool
-                .check_unverified(batch, source)
-                .map_err(|cause| self.build_refusal(cause))
-                .transpose(),
-        };
-        batches.iter().zip(heights).map(check_batch).collect()
+        let height = finalized.state.find_batch_height(&batch.key());
+        height.map_or(Ok(()), |height| Err(BatchError::AlreadyExecuted(height)))
     }
 
     fn build_refusal(&self, cause: RefusalCause) -> SubmitError {
@@ -147,7 +136,10 @@ impl Mempool {
         source: Source,
         now_ms: u64,
     ) -> Vec<PeerAdmission> {
-        let checks = self.check_unverified(batches, source);
+        let pool = self.pool.lock();
+        let check_batch = |batch| pool.check_unverified(batch, source).transpose();
+        let checks = Vec::from_iter(batches.iter().map(check_batch));
+        drop(pool);
         let unverified = batches
             .iter()
             .zip(&checks)
@@ -155,30 +147,45 @@ impl Mempool {
         let unverified: Vec<_> = unverified.map(|(batch, _)| batch.clone()).collect();
         let mut results = self.reader.verify_batches(&unverified, now_ms).into_iter();
         let mut pool = self.pool.lock();
-        let complete_check = |check: Option<_>| PeerAdmission {
-            needed_verification: check.is_none(),
-            result: check.unwrap_or_else(|| {
-                let verified = results
-                    .next()
-                    .expect("each unverified batch has a result")?;
-                if source == Source::Client {
-                    self.reader.check_suspension(verified.batch())?;
+        let complete_check = |(batch, check): (&Batch, Option<Result<_, _>>)| {
+            let needed_verification = check.is_none();
+            let result = match check {
+                Some(result) => result.map_err(|cause| self.build_refusal(cause)),
+                None => {
+                    let verified = results.next().expect("each unverified batch has a result");
+                    self.insert_verified(&mut pool, verified, source, now_ms)
                 }
-                pool.insert_batch(verified, source, now_ms)
-                    .map_err(|cause| self.build_refusal(cause))
-            }),
+            };
+            // An earlier execution precedes any other result. Verification has excluded it for a new batch.
+            if result != Ok(Admission::Inserted)
+                && let Err(error) = self.check_execution(batch)
+            {
+                return PeerAdmission {
+                    result: Err(error.into()),
+                    needed_verification: false,
+                };
+            }
+            PeerAdmission {
+                result,
+                needed_verification,
+            }
         };
-        checks.into_iter().map(complete_check).collect()
+        batches.iter().zip(checks).map(complete_check).collect()
     }
 
-    /// Returns the verification of each of `batches` that is held with the same bytes.
-    pub fn find_verified(&self, batches: &[Batch]) -> Vec<Option<VerifiedBatch>> {
-        let pool = self.pool.lock();
-        let find_batch = |batch: &Batch| {
-            let held = pool.find_held(&batch.key())?;
-            (held.batch().encoding() == batch.encoding()).then(|| held.verified.clone())
-        };
-        batches.iter().map(find_batch).collect()
+    fn insert_verified(
+        &self,
+        pool: &mut Pool,
+        verified: Result<VerifiedBatch, BatchError>,
+        source: Source,
+        now_ms: u64,
+    ) -> Result<Admission, SubmitError> {
+        let verified = verified?;
+        if source == Source::Client {
+            self.reader.check_suspension(verified.batch())?;
+        }
+        pool.insert_batch(verified, source, now_ms)
+            .map_err(|cause| self.build_refusal(cause))
     }
 
     /// Returns whether a leader needs an offered batch with `key` and `size`.
@@ -228,14 +235,18 @@ impl Mempool {
         self.pool.lock().is_pending(key)
     }
 
-    /// Returns how the pending batches have changed since the previous call.
-    pub fn take_changes(&self) -> PendingChanges {
-        self.pool.lock().entries.totals.pending.take_changes()
+    /// Returns how the pending batches have changed since the previous call. Without `reports_additions`,
+    /// new batches are left to a later call.
+    pub fn take_changes(&self, reports_additions: bool) -> PendingChanges {
+        self.pool.lock().entries.take_changes(reports_additions)
     }
 
     /// Returns the pending batches that [`Self::take_changes`] has reported, in order of arrival.
     pub fn list_reported(&self) -> Vec<PendingBatch> {
-        self.pool.lock().entries.totals.pending.list_reported()
+        let pool = self.pool.lock();
+        let entries = pool.entries.slots.list_entries(0);
+        let reported = entries.filter(|(_, entry)| entry.is_reported);
+        reported.map(|(_, entry)| entry.content.clone()).collect()
     }
 
     pub fn get_statistics(&self) -> MempoolStatistics {
@@ -262,28 +273,34 @@ impl Mempool {
         };
         let mut pool = self.pool.lock();
         pool.entries.update_chain(ledger, &parent.digest);
-        let pending = &pool.entries.totals.pending;
+        let (slots, totals) = (&pool.entries.slots, &pool.entries.totals);
         let mut block_size = QueueSize {
             transfer_count: parent.validator_set.get_max_block_transfers(),
             size_bytes: max_payload_bytes,
         };
+        let priority_indexes = totals
+            .priority_keys
+            .iter()
+            .filter_map(|key| slots.find_index(key));
         let priority_batches = Vec::from_iter(
-            (pending.priority_indexes.iter())
-                .map(|index| pending.by_arrival[index].clone())
+            (BTreeSet::from_iter(priority_indexes).into_iter())
+                .filter_map(|index| slots.get_pending(index).cloned())
                 .filter(is_valid),
         );
         // The timestamp can be behind the clock.
-        let latest = pending.by_arrival.values().next_back();
-        let now_ms = timestamp_ms.max(latest.map_or(0, |batch| batch.arrival_ms));
-        let added_indexes = MutexGuard::unlocked(&mut pool, || {
+        let latest = slots
+            .list_entries(slots.end_index().saturating_sub(1))
+            .next();
+        let now_ms = timestamp_ms.max(latest.map_or(0, |(_, entry)| entry.content.arrival_ms));
+        let added_keys = MutexGuard::unlocked(&mut pool, || {
             add_priority_batches(parent, priority_batches, &mut block_size, &mut add_batch)
         });
-        let selection = self.selector.lock().select_batches(
-            &pool.entries.totals.pending,
-            view,
-            block_size,
-            |candidate| is_valid(candidate) && !added_indexes.contains(&candidate.index),
-        );
+        let selection =
+            self.selector
+                .lock()
+                .select_batches(&mut pool.entries, view, block_size, |candidate| {
+                    is_valid(candidate) && !added_keys.contains(&candidate.batch().key())
+                });
         let overdue_age_ms = parent.parameters().view_timeout_ms / OVERDUE_AGE_DIVISOR;
         pool.is_overdue = !selection.batches.is_empty()
             && (selection.omitted_arrival_ms).is_some_and(|time| time + overdue_age_ms <= now_ms);
@@ -295,14 +312,14 @@ impl Mempool {
 }
 
 /// Offers suspensions and then governance batches to `add_batch`. Subtracts those that it takes from
-/// `block_size`, and returns their indexes.
+/// `block_size`, and returns their keys.
 fn add_priority_batches(
     parent: &BlockState,
     mut candidates: Vec<PendingBatch>,
     block_size: &mut QueueSize,
     mut add_batch: impl FnMut(&VerifiedBatch) -> bool,
-) -> BTreeSet<u64> {
-    let (mut added_indexes, mut suspended) = (BTreeSet::new(), BTreeSet::new());
+) -> BTreeSet<BatchKey> {
+    let (mut added_keys, mut suspended) = (BTreeSet::new(), BTreeSet::new());
     candidates.sort_by_key(|candidate| is_governance(candidate.batch()));
     for candidate in candidates {
         // A stolen key's batches must not delay its suspension. Only one per participant has priority.
@@ -311,7 +328,7 @@ fn add_priority_batches(
             || target.is_some_and(|target| !suspended.contains(&target));
         if has_priority && add_batch(&candidate.verified) {
             suspended.extend(target);
-            added_indexes.insert(candidate.index);
+            added_keys.insert(candidate.batch().key());
             // Governance batches are outside the byte budget.
             *block_size -= QueueSize {
                 size_bytes: target.map_or(0, |_| candidate.size.size_bytes),
@@ -319,5 +336,5 @@ fn add_priority_batches(
             };
         }
     }
-    added_indexes
+    added_keys
 }

@@ -245,8 +245,8 @@ fn changes_keep_a_copy_of_the_pending_batches_current_across_a_fork() {
     let mut fixture = Fixture::default();
     let (mempool, genesis) = (fixture.create_mempool(), fixture.get_head());
     let take_keys = || {
-        let changes = mempool.take_changes();
-        let added = changes.restored.iter().chain(&changes.inserted);
+        let changes = mempool.take_changes(true);
+        let added = changes.added.iter();
         let added_keys = Vec::from_iter(added.map(|pending| pending.batch().key()));
         (changes.removed, added_keys, changes.executed_ingress_cost)
     };
@@ -464,4 +464,30 @@ fn small_participant_bypasses_a_backlog_of_bytes() {
             .ledger
             .build_block(&fixture.get_head(), View(1), 0, &mempool, max_payload_bytes);
     assert_eq!(decode_payload(&block.unwrap().payload).unwrap()[1], small);
+}
+
+/// The slots behind a batch that stays pending are compacted, which renumbers it.
+#[test]
+fn order_and_changes_survive_many_blocks_behind_an_omitted_batch() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let omitted = fixture.submit_sized_batch(&mempool, 1, 1);
+    assert_eq!(mempool.take_changes(true).added.len(), 1);
+    for _ in 0..3 {
+        let batches = [(); 400].map(|()| fixture.submit_sized_batch(&mempool, 0, 1));
+        fixture.finalize_batches(&batches);
+        mempool.set_tip(&fixture.ledger, &fixture.get_head());
+    }
+    let latest = fixture.submit_sized_batch(&mempool, 0, 1);
+    let added = mempool.take_changes(true).added;
+    assert_eq!(
+        Vec::from_iter(added.iter().map(|pending| pending.batch())),
+        [&latest]
+    );
+    let block = fixture.propose_block(&fixture.get_head(), &mempool);
+    assert_eq!(block.batches, [omitted, latest]);
+    fixture.ledger.finalize_block(&block.digest);
+    mempool.set_tip(&fixture.ledger, &block.digest);
+    assert_eq!(mempool.take_changes(true).removed.len(), 2);
+    assert_eq!(mempool.get_statistics(), MempoolStatistics::default());
 }
