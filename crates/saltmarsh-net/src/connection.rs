@@ -68,7 +68,7 @@ impl SendQueue {
 
 /// What the connections of a lane share for reading.
 pub(crate) struct Receiver {
-    /// The most that one peer's socket yields per poll.
+    /// The most that one read of a socket yields.
     pub buffer: Box<[u8]>,
     /// Only on the consensus lane, whose owner bounds the number of messages that it retains. The
     /// owners of the other lanes bound their total length.

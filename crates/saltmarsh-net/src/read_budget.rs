@@ -40,12 +40,6 @@ impl ReadBudget {
         }
     }
 
-    /// The peers' shares follow at the next [`Self::set_peers`].
-    pub fn set_rate(&mut self, bytes_per_second: u64, now: Instant) {
-        self.limit.per_second = bytes_per_second;
-        self.bucket.set_limit(self.limit, now);
-    }
-
     pub fn set_peers(&mut self, peers: &[PeerId], now: Instant) {
         let bytes_per_s = self.limit.per_second / peers.len().max(1) as u64;
         let limit = RateLimit::new(bytes_per_s, self.limit.burst);

@@ -114,9 +114,7 @@ pub(crate) struct Shared {
     /// Random, so that peers can tell two processes with the same keys apart.
     pub process_id: u64,
     pub key_list: Mutex<Arc<KeyList>>,
-    /// The current `byte_rate.per_second` of the batch lane.
-    pub batch_bytes_per_second: AtomicU64,
-    /// Incremented after each change of `key_list` or `batch_bytes_per_second`.
+    /// Incremented after each change of `key_list`.
     pub key_list_version: AtomicU64,
     /// An encoded frame.
     pub retirement_notice: Mutex<Option<Bytes>>,

@@ -82,7 +82,6 @@ pub fn start_transport(mut config: TransportConfig) -> Result<(Transport, Lanes)
         connector_waker: Waker::new(&connector_poll)?,
         process_id: generate_random_u64(),
         key_list: Mutex::default(),
-        batch_bytes_per_second: AtomicU64::new(config.batch.byte_rate.per_second),
         key_list_version: AtomicU64::new(0),
         retirement_notice: Mutex::default(),
         control_requests: Mutex::default(),
@@ -135,15 +134,6 @@ impl Transport {
         *shared_list = key_list.clone();
         self.shared.key_list_version.fetch_add(1, Ordering::SeqCst);
         self.shared.send_command(Command::SetPeers(peers, key_list));
-    }
-
-    /// Replaces `byte_rate.per_second` of the batch lane.
-    pub fn set_batch_byte_rate(&self, bytes_per_second: u64) {
-        let shared = &self.shared;
-        shared
-            .batch_bytes_per_second
-            .store(bytes_per_second, Ordering::SeqCst);
-        shared.key_list_version.fetch_add(1, Ordering::SeqCst);
     }
 
     /// Sets the message that consensus connections with a retired key get instead of pings.

@@ -21,6 +21,8 @@ use crate::socket::{discard_on_close, get_minimum_round_trip};
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const BATCH_TICK_INTERVAL: Duration = Duration::from_secs(1);
 const THROTTLE_DURATION: Duration = Duration::from_millis(20);
+/// One poll reads this much of a peer's granted bytes, so that a vote does not wait behind a shard for many steps.
+const MAX_GRANTED_READ_BYTES: usize = 2 << 20;
 /// Exceeds a round trip and a vote. A longer lifetime would let faulty peers save grants for a burst.
 const MIN_GRANT_LIFETIME: Duration = Duration::from_millis(500);
 /// The most silence that one tick adds. Time during which this process was paused, starved of CPU
@@ -34,8 +36,8 @@ impl Lane {
     /// Waits until there are events, the waker is called or `timeout` elapses, and appends the
     /// events to `events`. It may return early without any. It also writes queued data and pings.
     ///
-    /// Each call reads at most 64 KiB from each peer once there is an event to return. The
-    /// operating system rounds `timeout` up to a millisecond.
+    /// Once there is an event to return, a call reads at most 64 KiB from each peer, or 2 MiB of granted
+    /// bytes. The operating system rounds `timeout` up to a millisecond.
     pub fn poll(&mut self, timeout: Option<Duration>, events: &mut Vec<Event>) {
         let mut now = Instant::now();
         let deadline = timeout.and_then(|timeout| now.checked_add(timeout));
@@ -133,7 +135,7 @@ impl Lane {
         is_woken
     }
 
-    /// Reads once from each readable socket that is within its rate limits. A socket that remains
+    /// Reads each readable socket that is within its rate limits: once, or while its grants last. A socket that remains
     /// readable moves behind the throttled ones, so that they take turns on `byte_rate`.
     fn read_sockets(&mut self, now: Instant) {
         let counters = &self.transport.shared.get_lane(self.kind).counters;
@@ -177,10 +179,21 @@ impl Lane {
                     .push(Event::ForeignMessage(peer, message)),
                 Frame::Message(message) => self.pending_events.push(Event::Message(peer, message)),
             };
-            match connection.read_frames(&mut self.receiver, max_bytes, counters, now, &mut deliver)
-            {
-                Ok(byte_count) => self.read_budget.charge_bytes(peer, byte_count, now),
-                Err(error) => failures.push((peer, error.into())),
+            let (mut max_bytes, mut total_bytes) = (max_bytes, 0);
+            while max_bytes > 0 && connection.is_readable && connection.may_read(now) {
+                let receiver = &mut self.receiver;
+                match connection.read_frames(receiver, max_bytes, counters, now, &mut deliver) {
+                    Ok(byte_count) => {
+                        self.read_budget.charge_bytes(peer, byte_count, now);
+                        total_bytes += byte_count;
+                    }
+                    Err(error) => {
+                        failures.push((peer, error.into()));
+                        break;
+                    }
+                }
+                let granted_bytes = self.read_budget.get_granted_bytes(peer);
+                max_bytes = granted_bytes.min(MAX_GRANTED_READ_BYTES.saturating_sub(total_bytes));
             }
             read_peers.extend(connection.is_readable.then_some(peer));
             false

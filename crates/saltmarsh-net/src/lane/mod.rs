@@ -240,10 +240,6 @@ impl Lane {
         let version = shared.key_list_version.load(Ordering::SeqCst);
         if std::mem::replace(&mut self.key_list_version, version) != version {
             self.key_list = shared.key_list.lock().clone();
-            if self.kind == LaneKind::Batch {
-                let bytes_per_second = shared.batch_bytes_per_second.load(Ordering::SeqCst);
-                self.read_budget.set_rate(bytes_per_second, Instant::now());
-            }
             self.read_budget
                 .set_peers(&self.key_list.list_ids(), Instant::now());
             for peer in self.peers_by_distance.clone() {

@@ -1,7 +1,7 @@
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use saltmarsh_net::{DESCRIPTORS_PER_PEER, Peer, PeerId, RateLimit, TransportConfig};
+use saltmarsh_net::{DESCRIPTORS_PER_PEER, PeerId, RateLimit, TransportConfig};
 use socket2::{Domain, Socket, Type};
 
 use crate::support::*;
@@ -127,23 +127,6 @@ fn throttled_messages_are_delivered_later() {
 }
 
 #[test]
-fn batch_lane_follows_a_change_of_its_byte_rate() {
-    let mut network = Network::new(2)
-        .configure(|config| config.batch.byte_rate = RateLimit::new(1000, 100_000))
-        .start_mesh();
-    // With more than three entries, one throttled peer gets no grant for a backlog.
-    let mut peers = network.configs[1].peers.clone();
-    peers.extend((2..5).map(|id| Peer {
-        id: PeerId(id),
-        ..network.configs[1].peers[0].clone()
-    }));
-    let transport = &network.get_node(1).transport;
-    transport.set_peers(peers);
-    transport.set_batch_byte_rate(100_000_000);
-    network.assert_delivery(0, 1, BATCH, &vec![3; 1_000_000]);
-}
-
-#[test]
 fn one_poll_reads_a_bounded_amount_from_each_peer() {
     let mut network = Network::new(2).start_mesh();
     for _ in 0..2000 {
@@ -154,6 +137,24 @@ fn one_poll_reads_a_bounded_amount_from_each_peer() {
         let count = network.get_messages(0, BATCH, 1).len();
         assert!(count - std::mem::replace(&mut previous_count, count) <= 64);
         count == 2000
+    });
+}
+
+#[test]
+fn one_poll_reads_more_of_the_granted_bytes() {
+    let mut network = Network::new(2).start_mesh();
+    let (mut previous_count, mut sent_count) = (0, 0);
+    network.wait_until(|network| {
+        let count = network.get_messages(0, BATCH, 1).len();
+        if count == sent_count {
+            network.get_lane(0, BATCH).grant_bytes(PeerId(1), 1 << 20);
+            for _ in 0..16 {
+                network.get_lane(1, BATCH).send(PeerId(0), &[0; 16 << 10]);
+            }
+            sent_count += 16;
+        }
+        // 64 KiB complete at most four of these messages.
+        count - std::mem::replace(&mut previous_count, count) > 4
     });
 }
 
