@@ -96,32 +96,20 @@ impl Balances {
             .map_or(latest_balance, |&(_, balance)| balance)
     }
 
-    /// Copies this version with `overlays` applied, in chunks of `chunk_accounts` balances.
+    /// Copies this version with `overlays` applied.
     /// `overlays` are ordered newest first and contain only accounts below `account_count`.
-    pub fn copy_chunks(
-        &self,
-        overlays: &[Arc<Overlay>],
-        account_count: usize,
-        chunk_accounts: usize,
-    ) -> Vec<Vec<u64>> {
-        let mut chunks: Vec<Vec<u64>> = (0..account_count)
-            .step_by(chunk_accounts)
-            .map(|start| {
-                (start..account_count.min(start + chunk_accounts))
-                    .map(|index| self.load_latest(AccountId(index as u32)))
-                    .collect()
-            })
-            .collect();
+    pub fn copy_balances(&self, overlays: &[Arc<Overlay>], account_count: u32) -> Vec<u64> {
+        let accounts = (0..account_count).map(AccountId);
+        let mut balances = Vec::from_iter(accounts.map(|account| self.load_latest(account)));
         let undo_records: Vec<_> = self.list_undo_records().collect();
         let undone = undo_records.into_iter().rev().flatten().copied();
         let speculative = overlays.iter().rev().flat_map(|overlay| overlay.iter());
         for (account, balance) in undone.chain(speculative.copied()) {
-            let index = account.0 as usize;
-            if index < account_count {
-                chunks[index / chunk_accounts][index % chunk_accounts] = balance;
+            if let Some(copy) = balances.get_mut(account.0 as usize) {
+                *copy = balance;
             }
         }
-        chunks
+        balances
     }
 
     /// Returns the version that follows this one, which must be the latest.

@@ -52,18 +52,12 @@ impl CheckpointJob {
             balances,
             overlays,
         } = self;
-        let account_count = state.registry.ownership.account_count() as usize;
-        let balance_chunks = balances.copy_chunks(&overlays, account_count, CHUNK_ACCOUNTS);
+        let copied_balances =
+            balances.copy_balances(&overlays, state.registry.ownership.account_count());
         drop((balances, overlays));
 
-        let (account_chunk_roots, mut chunks): (_, Vec<Bytes>) = balance_chunks
-            .into_iter()
-            .enumerate()
-            .map(|(chunk_index, balances)| {
-                AccountChunk::new(chunk_index, state.salt_seed, &state.registry, balances)
-            })
-            .map(|chunk| (chunk.compute_root(), Bytes::from(chunk.to_bytes())))
-            .unzip();
+        let account_count = copied_balances.len();
+        let (account_chunk_roots, mut chunks) = encode_account_chunks(&state, copied_balances);
         let metadata_chunks = encode_metadata_chunks(&state);
         let manifest = SnapshotManifest {
             metadata: Metadata {
@@ -93,6 +87,34 @@ impl CheckpointJob {
             chunks,
         }
     }
+}
+
+/// Returns the root and the encoding of each account chunk.
+///
+/// `balances` shrinks as the encoding grows, so the two take the memory of one. Each is a single
+/// allocation, which the allocator returns to the system, unlike the many of one chunk each.
+fn encode_account_chunks(state: &BlockState, mut balances: Vec<u64>) -> (Vec<Digest>, Vec<Bytes>) {
+    let chunk_count = balances.len().div_ceil(CHUNK_ACCOUNTS);
+    let mut output = Vec::with_capacity(size_of_val(balances.as_slice()) / 16 * 17);
+    let mut chunks = Vec::with_capacity(chunk_count);
+    for chunk_index in (0..chunk_count).rev() {
+        let chunk_balances = balances.split_off(chunk_index * CHUNK_ACCOUNTS);
+        balances.shrink_to_fit();
+        let chunk = AccountChunk::new(
+            chunk_index,
+            state.salt_seed,
+            &state.registry,
+            chunk_balances,
+        );
+        let start = output.len();
+        chunk.encode(&mut output);
+        chunks.push((chunk.compute_root(), start..output.len()));
+    }
+    let output = Bytes::from(output);
+    let chunks = chunks.into_iter().rev();
+    chunks
+        .map(|(root, offsets)| (root, output.slice(offsets)))
+        .unzip()
 }
 
 /// Encodes the registry, the deduplication window and the reference logs. It omits trailing

@@ -102,6 +102,13 @@ impl SendRate {
         };
         self.bytes_per_second = ((self.bytes_per_second as f64 * factor) as u64)
             .clamp(self.min_bytes_per_second, self.max_bytes_per_second);
+        tracing::debug!(
+            bytes_per_second = self.bytes_per_second,
+            period.byte_count,
+            period.waited_bytes,
+            period.delayed_bytes,
+            "measured the rate of the sync lane"
+        );
         (self.period, self.period_started_at) = (Period::default(), now);
     }
 }
