@@ -95,6 +95,8 @@ impl SendRate {
             BACKOFF
         } else if 2 * period.delayed_bytes <= period.byte_count
             && 2 * period.waited_bytes >= period.byte_count
+            // A shorter burst would not reveal a queue, even at many times the link's rate.
+            && period.waited_bytes as f64 >= self.bytes_per_second as f64 * MAX_QUEUEING_DELAY.as_secs_f64()
         {
             self.gain
         } else {
