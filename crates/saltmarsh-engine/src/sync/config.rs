@@ -6,7 +6,7 @@ use std::time::Duration;
 pub(super) const MAX_RANGE_FACTOR: u32 = 8;
 /// Ranges grow while a response takes less than this. A peer gets one request at a time, so a
 /// response must last several round trips to keep its connection busy.
-pub(super) const TARGET_RESPONSE_TIME: Duration = Duration::from_secs(1);
+pub(super) const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SyncConfig {

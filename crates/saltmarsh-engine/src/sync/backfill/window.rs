@@ -94,7 +94,9 @@ impl Backfill {
         let in_flight_bytes =
             rate.get_bytes_per_second(step.now) as f64 * TARGET_RESPONSE_TIME.as_secs_f64();
         let range_count = (in_flight_bytes / f64::from(rate.range_bytes())) as usize;
-        let window_size = requester.window_size().min(range_count + EXTRA_RANGE_COUNT);
+        let window_size = requester
+            .window_size()
+            .min(2 * range_count + EXTRA_RANGE_COUNT);
         let ranges = &mut window.ranges;
         let tasks = ranges.plan_tasks(
             &self.config,
