@@ -9,10 +9,15 @@ A process supports versions 1 to 4 until it calls `ProtocolVersion::enable_unrel
 That function exists only with the feature `testing`. `saltmarsh-bench` and a few tests call it.
 The `saltmarsh` program never does, so it does not propose, advertise or execute version 5.
 
+Tests of the command line and of Python need validator processes. A build with both `testing` and
+debug assertions therefore also reads `SALTMARSH_TEST_UNRELEASED_PROTOCOL`. No release build has that
+code. Clients need no switch, because they execute no block.
+
 | Option | Result |
 |---|---|
 | The Cargo feature alone | Rejected. `cargo build --workspace` unifies features, so that build of `saltmarsh` would support version 5. |
 | A field of each configuration | Rejected. The ledger, the chain, the status and the handshake would all need it, until the freeze. |
+| A second program, as an example target | Rejected. `cargo test --test cli` does not rebuild examples, so tests could run an outdated one. |
 | One value per process | Chosen. A test that needs an unsupported version uses 6 if another test of its binary enables 5. |
 
 ## Larger blocks
@@ -64,20 +69,86 @@ instead. Runs of similar sizes merge, up to 65,536 entries, and the first lookup
 table. A lookup visits only the runs above its guard. The workload has no guarded batches, so it
 built no table, and the cost of guarded traffic is unmeasured.
 
+## Transfer options
+
+A transfer gains `deadline_ms`, `message_digest`, `original_reference` and `is_linked`. Its option byte
+becomes flags, so a plain transfer keeps its bytes. It must also keep its speed, within 5%.
+
+Validation reads each transfer of a block several times, so its size in memory matters. Both layouts
+were built from one parent commit. The figures are `validate_block` of `benches/ledger.rs`, with 200
+blocks of 4 batches of 1,000 transfers and 2,000,000 accounts. Each program ran 9 times, alternately,
+on one core of a shared machine. The table has the median and the range, in ns per transfer.
+
+| Layout | Size | Validation | Of which decoding |
+|---|---|---|---|
+| Before | 40 bytes | 320 (263 to 343) | 29 |
+| Options behind one pointer, chosen | 48 bytes | 313 (258 to 343) | 33 |
+| Options inline, rejected | 112 bytes | 340 (295 to 358) | 72 |
+
+The inline layout differs only in the field of `SharedOptions`, so it has no commit. The pointer costs
+`Transfer` and `Receipt` their `Copy`, and one allocation for each transfer with options. With a
+deadline and a digest in every transfer, and half of them linked, validation took 448 ns instead of 360.
+
+Version 5 takes 360 ns for plain transfers, both before and after this change. The 40 ns above
+version 4 are thus not the options'. The larger guard window is the likely cause.
+
+### Rules that the first specification lacked
+
+| Case | Rule | Reason |
+|---|---|---|
+| A linked group of a suspended signer | Each transfer gets `participant_suspended`. | The check precedes execution, like the guard rules. |
+| A search by `reference` | It never matches `original_reference`. That has its own filter, on the same index. | `find_payment` would take a return for the payment, and clients of release 0.4.0 would reject the page. |
+| The size of a batch | Its transfers have at most 150,000 bytes. | Options allow 372,000. A participant's deficit stops at 320,000, so an overloaded leader would never select that batch. This was read from the code, not reproduced. |
+| The version of an account record | That of the checkpoint block, not of the validator set in its snapshot. | Release 0.4.0 also computes the root of the last block of version 4. |
+| A group of which only some references have a result | The outbox sends nothing, and reports `GroupConflict`. | Sending the rest would split the group. |
+| `is_linked` in any other call of the outbox | It is refused. | It would join the next payment of the batch, which can be another caller's. |
+| Options on an earlier network | The outbox fails only those calls. | The validator would refuse the whole shared batch. |
+
+A failed group is undone in reverse order, so execution keeps no copy of the balances. The two
+reference models save and restore balances instead.
+
+## Account restrictions
+
+Few accounts are closed or frozen, but every transfer must look up two. The table has pages of 4,096
+accounts, which blocks share. An empty table costs nothing. These runs closed every 1,000th account.
+Each row is the increase of the median over an empty table in the same series, in ns per transfer.
+
+| Lookup | Validation | With a suspended participant |
+|---|---|---|
+| The page's entry, and a search for the payee's owner | 73 to 80 | 165 |
+| A bitmap in each page, and a list of the suspended ranges | 75 | 83 |
+| The same, after a pass that loads the bitmaps | 58 | not measured |
+| One filter of 32 KB, and that list, chosen | 8 | 15 |
+
+The wrong guess was that 16 times less data per page would help. The cost was one cache and TLB miss
+per lookup, wherever the data is spread over 489 pages. The filter has one bit for all accounts that
+are equal modulo 262,144. With 100,000 restricted accounts, about a third of the lookups would pass it.
+
+A record of version 5 ends with `AccountExtension`. Further fields can follow there: up to 54 bytes,
+a record's leaf hash needs one SHA-256 block.
+
+## Checks
+
+| Check | Scope | Result |
+|---|---|---|
+| `saltmarsh-sim --unreleased-protocol` | 300 seeds with faults, upgrades and changes of the block limit | No violation; each new outcome occurs |
+| `PROTOCOL_VERSION=5 tools/check_guarantees.sh` | 7 processes under kills and lost disks, 47,000 transfers, one run | The witness's replay agrees, with at least 400 of each new outcome |
+| A stall of 75 s, with a timeout of 10 s | 4 processes | `deadline_passed`, and `payer_not_owned` for another bank's copy |
+
+Porting the block limit to the Python verifier found a bug. A transition chain with a raised limit was
+written but could not be decoded, because nothing marked that the limit follows.
+
 ## What remains
 
-- The outbox's error for outdated batches and `saltmarsh-witness` assume a window of 64 blocks.
-- `tools/verify_proof.py` and `saltmarsh-witness` know neither the new formats nor blocks above
-  4,000 receipts.
-- `get_max_proof_bytes` assumes a receipt tree of depth 12. A block of 32,000 adds 96 bytes.
-- `Parameters::list_values` omits the default limit. The summary of a proposal and the comparison in
-  `devnet` pair values by index, so they must list it before users can change it.
-- The random simulations and the censorship scenarios never use version 5. Neither the service rule
-  nor the throughput of a large network was measured with a raised limit.
-- The Rust decoder accepts 32,000 receipt claims for a block of any version, and the format states 4,000. No valid block before version 5 has more.
-- The other planned rules: transfer fields, linked groups, account status, proven feeds and holds.
-- The freeze: add test vectors and user documentation, raise `LATEST` and the storage's
-  `DIRECTORY_VERSION`, and delete `enable_unreleased_version`.
+- Proven feeds and holds. Flag 32 and the outcomes 20 to 22 are reserved for holds. Until then, an
+  account with `acceptance_required` receives nothing from other participants.
+- Payment files and CSV statements have no columns for the options.
+- The benchmark's model knows the options, but its traffic has none.
+- The censorship scenarios never use version 5. Neither the service rule nor the throughput of a large
+  network was measured with a raised limit.
+- The decoders accept 32,000 receipt claims for a block of any version. No valid block before version 5 has more than 4,000.
+- The freeze: add test vectors, remove "unreleased" from the documentation, raise `LATEST` and the
+  storage's `DIRECTORY_VERSION`, and delete `enable_unreleased_version` and its variable.
 
 ## A wrong guess
 

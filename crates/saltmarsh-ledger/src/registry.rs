@@ -33,6 +33,12 @@ impl OwnedRange {
     }
 }
 
+/// Returns the ascending `ranges` without those that end before `account`.
+#[inline]
+pub(crate) fn skip_ranges_below(ranges: &[OwnedRange], account: AccountId) -> &[OwnedRange] {
+    &ranges[ranges.partition_point(|range| range.end() <= account.0)..]
+}
+
 /// The owner of every account, as adjacent ranges that start at account 0.
 #[derive(Clone, Default)]
 pub(crate) struct Ownership {
@@ -51,9 +57,7 @@ impl Ownership {
 
     /// Returns the range that contains `account`, followed by all later ranges.
     pub fn get_ranges_from(&self, account: AccountId) -> &[OwnedRange] {
-        &self.ranges[self
-            .ranges
-            .partition_point(|range| range.end() <= account.0)..]
+        skip_ranges_below(&self.ranges, account)
     }
 
     pub fn find_range(&self, account: AccountId) -> Option<OwnedRange> {
@@ -157,8 +161,15 @@ impl Registry {
         self.suspended_participants.contains(&signer)
     }
 
-    pub fn has_suspended_participants(&self) -> bool {
-        !self.suspended_participants.is_empty()
+    /// Returns the accounts of the suspended participants, in ascending order.
+    pub fn list_suspended_ranges(&self) -> Vec<OwnedRange> {
+        if self.suspended_participants.is_empty() {
+            return Vec::new();
+        }
+        let ranges = self.ownership.ranges().iter().copied();
+        ranges
+            .filter(|range| self.is_suspended(range.owner))
+            .collect()
     }
 
     #[inline]

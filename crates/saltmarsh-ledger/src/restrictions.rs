@@ -7,13 +7,28 @@ use saltmarsh_types::{AccountId, AccountRestrictions, DecodeError, Encode, Reade
 
 const PAGE_ACCOUNTS: usize = 1 << 12;
 
+/// 32 KB, which stay in the processor's cache during a block.
+const FILTER_WORDS: usize = 1 << 12;
+
 type Page = [AccountRestrictions; PAGE_ACCOUNTS];
+
+/// Returns the index of the filter's word for `account`, and its mask.
+#[inline]
+fn get_filter_bit(account: AccountId) -> (usize, u64) {
+    (
+        account.0 as usize / 64 % FILTER_WORDS,
+        1 << (account.0 % 64),
+    )
+}
 
 /// Clones share each page until it changes. A page exists only once one of its accounts has had a
 /// restriction, so the table takes between 0 and 2 bytes per account.
 #[derive(Clone, Default)]
 pub(crate) struct RestrictionTable {
     pages: Arc<Vec<Option<Arc<Page>>>>,
+    /// The bit of each account that has ever had a restriction is set. Accounts share bits. Empty
+    /// while `pages` is.
+    filter: Arc<Vec<u64>>,
 }
 
 impl RestrictionTable {
@@ -24,7 +39,14 @@ impl RestrictionTable {
 
     #[inline]
     pub fn get_restrictions(&self, account: AccountId) -> AccountRestrictions {
-        let index = account.0 as usize;
+        let (index, (word_index, mask)) = (account.0 as usize, get_filter_bit(account));
+        if self
+            .filter
+            .get(word_index)
+            .is_none_or(|word| word & mask == 0)
+        {
+            return AccountRestrictions::default();
+        }
         match self.pages.get(index / PAGE_ACCOUNTS) {
             Some(Some(page)) => page[index % PAGE_ACCOUNTS],
             _ => AccountRestrictions::default(),
@@ -36,6 +58,10 @@ impl RestrictionTable {
         if self.get_restrictions(account) == restrictions {
             return;
         }
+        let ((word_index, mask), filter) =
+            (get_filter_bit(account), Arc::make_mut(&mut self.filter));
+        filter.resize(FILTER_WORDS, 0);
+        filter[word_index] |= mask;
         let (index, pages) = (account.0 as usize, Arc::make_mut(&mut self.pages));
         pages.resize(pages.len().max(index / PAGE_ACCOUNTS + 1), None);
         let page = pages[index / PAGE_ACCOUNTS]
@@ -84,5 +110,31 @@ impl RestrictionTable {
             next_account = account + 1;
         }
         Ok(table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accounts_that_share_a_filter_bit_keep_their_own_restrictions() {
+        let [first, second] = [5, 5 + 64 * FILTER_WORDS as u32].map(AccountId);
+        let frozen = AccountRestrictions {
+            is_frozen: true,
+            ..Default::default()
+        };
+        let mut table = RestrictionTable::default();
+        table.set_restrictions(first, frozen);
+        assert!(!table.get_restrictions(second).is_frozen);
+        let parent = table.clone();
+        table.set_restrictions(second, frozen);
+        table.set_restrictions(first, AccountRestrictions::default());
+        for (table, expected) in [(parent, first), (table, second)] {
+            assert_eq!(
+                Vec::from_iter(table.list_restricted(0..u32::MAX)),
+                [(expected, frozen)]
+            );
+        }
     }
 }

@@ -4,7 +4,7 @@ use saltmarsh_types::{
     AccountId, AccountStatus, Batch, Outcome, ParticipantId, Transfer, split_linked_groups,
 };
 
-use crate::registry::{OwnedRange, Registry};
+use crate::registry::{OwnedRange, Registry, skip_ranges_below};
 use crate::restrictions::RestrictionTable;
 use crate::state::{BlockState, Supply};
 use crate::working_set::{Slot, WorkingSet};
@@ -17,8 +17,8 @@ pub(crate) struct Executor<'a> {
     /// Its suspensions apply to the whole block.
     parent_registry: &'a Registry,
     timestamp_ms: u64,
-    /// Whether a payee can be blocked by the suspension of its owner.
-    has_suspended_owners: bool,
+    /// The payees that the suspension of their owner blocks, in ascending order.
+    blocked_ranges: Vec<OwnedRange>,
     /// Whether [`Self::check_restrictions`] can reject a transfer of the current batch.
     has_restrictions: bool,
     /// The previous payer's range. An account's owner never changes.
@@ -28,16 +28,17 @@ pub(crate) struct Executor<'a> {
 impl<'a> Executor<'a> {
     pub fn new(parent: &'a BlockState, timestamp_ms: u64, working_set: WorkingSet) -> Self {
         let mut registry = parent.registry.clone();
-        let has_restrictions = parent.validator_set.rules().has_account_restrictions;
-        if has_restrictions {
+        let mut blocked_ranges = Vec::new();
+        if parent.validator_set.rules().has_account_restrictions {
             registry.restrictions.get_or_insert_default();
+            blocked_ranges = registry.list_suspended_ranges();
         }
         Self {
             working_set,
             supply: parent.supply,
             parent_registry: &parent.registry,
             timestamp_ms,
-            has_suspended_owners: has_restrictions && registry.has_suspended_participants(),
+            blocked_ranges,
             has_restrictions: false,
             cached_range: None,
             registry,
@@ -58,7 +59,7 @@ impl<'a> Executor<'a> {
         }
         let table = self.registry.restrictions.as_ref();
         self.has_restrictions =
-            self.has_suspended_owners || !table.is_none_or(RestrictionTable::is_empty);
+            !self.blocked_ranges.is_empty() || !table.is_none_or(RestrictionTable::is_empty);
         if !batch.has_transfer_options() {
             for ((transfer, &slots), outcome) in transfers.iter().zip(slots).zip(outcomes) {
                 if outcome.is_settled()
@@ -176,10 +177,8 @@ impl<'a> Executor<'a> {
         }
         let restrictions = self.registry.get_restrictions(payee);
         let find_payee_owner = || Some(self.registry.ownership.find_range(payee)?.owner);
-        let is_suspended = |owner| self.parent_registry.is_suspended(owner);
-        if restrictions.is_frozen
-            || (self.has_suspended_owners && find_payee_owner().is_some_and(is_suspended))
-        {
+        let blocked_range = skip_ranges_below(&self.blocked_ranges, payee).first();
+        if restrictions.is_frozen || blocked_range.is_some_and(|range| range.contains(payee)) {
             return Err(Outcome::PayeeBlocked);
         }
         match restrictions.status {
