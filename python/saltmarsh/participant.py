@@ -1,6 +1,7 @@
 """Payments and administration: the calls that sign."""
 
 from collections.abc import Iterable
+from itertools import count, repeat
 from typing import cast
 from uuid import UUID
 
@@ -62,11 +63,16 @@ class Participant:
                 results += [error] * transfer_count
             else:
                 batch_id_text, height, timestamp_ms, outcomes = group
-                batch_id = UUID(batch_id_text)
-                results += [
-                    Receipt(outcome, self.id, batch_id, index, height, timestamp_ms)
-                    for index, outcome in enumerate(outcomes)
-                ]
+                rows = zip(
+                    outcomes,
+                    repeat(self.id),
+                    repeat(UUID(batch_id_text)),
+                    count(),
+                    repeat(height),
+                    repeat(timestamp_ms),
+                )
+                # Unlike `Receipt(...)`, this calls no Python function per transfer.
+                results += map(tuple.__new__, repeat(Receipt), rows)
         if first_error:
             incomplete = IncompleteError(
                 f"not all transfers are final; see `results`: {first_error}", "incomplete"

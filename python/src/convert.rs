@@ -4,8 +4,10 @@ use std::fmt::{Arguments, Display};
 use std::str::FromStr;
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyString};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyString, PyType};
 use saltmarsh_client::outbox::Payment;
 use saltmarsh_client::types::Decode;
 use saltmarsh_client::{
@@ -37,6 +39,17 @@ pub fn decode_batch(encoding: &[u8]) -> PyResult<Batch> {
     Batch::from_bytes(encoding.to_vec()).map_err(|cause| build_value_error("batch", cause))
 }
 
+/// Returns `None` unless `value` is exactly a `uuid.UUID`. Its `__str__` would take ten times as long.
+fn read_uuid(value: &Bound<'_, PyAny>) -> Option<Reference> {
+    static UUID_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    let py = value.py();
+    if !value.is_exact_instance(UUID_TYPE.import(py, "uuid", "UUID").ok()?) {
+        return None;
+    }
+    let integer = value.getattr(intern!(py, "int")).ok()?.extract().ok()?;
+    Some(Reference(uuid::Uuid::from_u128(integer)))
+}
+
 /// Converts an iterable of `saltmarsh.Transfer`. An error names the index and the field.
 pub fn extract_transfers(transfers: &Bound<'_, PyAny>) -> PyResult<Vec<Transfer>> {
     transfers
@@ -45,8 +58,10 @@ pub fn extract_transfers(transfers: &Bound<'_, PyAny>) -> PyResult<Vec<Transfer>
         .map(|(index, item)| {
             let name = format_args!("transfers[{index}]");
             let (transfer, reference) = split_transfer(&item?, name)?;
-            let reference = (!reference.is_none())
-                .then(|| parse_argument(&format!("{name}.reference"), &reference.to_string()));
+            let reference = (!reference.is_none()).then(|| match read_uuid(&reference) {
+                Some(reference) => Ok(reference),
+                None => parse_argument(&format!("{name}.reference"), &reference.to_string()),
+            });
             Ok(Transfer {
                 reference: reference.transpose()?,
                 ..transfer
