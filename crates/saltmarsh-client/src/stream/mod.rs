@@ -24,11 +24,17 @@ pub(crate) const LONG_POLL_TIME: Duration = Duration::from_secs(30);
 /// A busy client starts one group per this interval, which bounds its open requests.
 const GROUP_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The time between two duplex streams on a path that has carried one, and on any other.
+const REOPENING_INTERVAL: Duration = Duration::from_secs(1);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(60);
+
 /// The streams to one endpoint that take further batches. Dropping it ends their request bodies.
 pub(crate) struct Link {
     pub endpoint: Arc<Endpoint>,
     client: Weak<SharedState>,
-    duplex: Option<Arc<StreamWriter>>,
+    /// The latest duplex stream, and when its request started.
+    duplex: Option<(Arc<StreamWriter>, Instant)>,
+    has_duplex_worked: bool,
     /// The latest group, and when its request starts.
     group: Option<(Arc<StreamWriter>, Instant)>,
     /// Since the owner last cleared it.
@@ -41,6 +47,7 @@ impl Link {
             endpoint,
             client,
             duplex: None,
+            has_duplex_worked: false,
             group: None,
             was_used: true,
         }
@@ -52,18 +59,25 @@ impl Link {
         let append_batch = |stream: &StreamWriter, entry| {
             stream.append_batch(entry, needs_certificates, now).err()
         };
-        if let Some(duplex) = &self.duplex {
+        if let Some((duplex, _)) = &self.duplex {
             let Some(unsent) = append_batch(duplex, entry) else {
+                self.has_duplex_worked = true;
                 return;
             };
             entry = unsent;
         }
+        let interval = match self.has_duplex_worked {
+            true => REOPENING_INTERVAL,
+            false => TRIAL_INTERVAL,
+        };
+        let is_replaceable = |(duplex, started_at): &(Arc<StreamWriter>, Instant)| {
+            *started_at + interval <= now && duplex.is_closed()
+        };
         // A client that sends one batch needs no duplex stream.
-        let is_replaceable = |duplex: &Arc<StreamWriter>| duplex.is_replaceable(now);
         if self.group.is_some() && self.duplex.as_ref().is_none_or(is_replaceable) {
             let duplex = StreamWriter::new(StreamKind::Duplex);
             self.start_reader(duplex.clone(), now);
-            self.duplex = Some(duplex);
+            self.duplex = Some((duplex, now));
         }
         let mut start_at = now;
         if let Some((group, started_at)) = &self.group {
@@ -91,6 +105,6 @@ impl Link {
 
 impl Drop for Link {
     fn drop(&mut self) {
-        self.duplex.iter().for_each(|duplex| duplex.close());
+        self.duplex.iter().for_each(|(duplex, _)| duplex.close());
     }
 }

@@ -101,12 +101,12 @@ impl StreamReader {
             tokio::time::sleep_until(start_at).await;
         }
         let writer = self.writer.clone();
-        let is_duplex = writer.kind == StreamKind::Duplex;
         let watch_deadlines = async {
             loop {
                 tokio::time::sleep(PROBE_TIMEOUT).await;
-                if writer.is_unneeded() || writer.is_unconfirmed() {
-                    return "it has not answered a probe".to_owned();
+                // This also ends a duplex stream that has answered no probe.
+                if writer.is_unneeded() {
+                    return "nobody waits for it".to_owned();
                 }
                 let oldest_time = writer.get_oldest_time();
                 if oldest_time.is_some_and(|time| time.elapsed() > ANSWER_TIMEOUT) {
@@ -117,10 +117,7 @@ impl StreamReader {
         let result = tokio::select! {
             biased;
             result = self.exchange_frames() => result,
-            reason = watch_deadlines => {
-                writer.record_end(Instant::now(), is_duplex);
-                Err(self.build_stream_error(reason))
-            }
+            reason = watch_deadlines => Err(self.build_stream_error(reason)),
         };
         let error = result.err();
         let error = error.unwrap_or_else(|| self.build_stream_error("it ended without an answer"));
@@ -141,7 +138,7 @@ impl StreamReader {
         }
     }
 
-    /// Returns the stand-in for the response that the old route would have sent.
+    /// Returns the stand-in for the response that the route of single batches would send.
     fn build_response(&self, status: u16, body: Bytes) -> Response {
         Response {
             validator: self.endpoint.validator,
@@ -157,7 +154,6 @@ impl StreamReader {
     }
 
     fn fail_entries(&self, error: &ClientError, response: Option<&Response>) {
-        self.writer.record_end(Instant::now(), false);
         for entry in self.writer.take_all_entries() {
             entry.send_result(&self.endpoint, Err(error.clone()), response);
         }
@@ -221,7 +217,10 @@ impl StreamReader {
         self.endpoint.record_missing_stream_route();
         for entry in self.writer.take_all_entries() {
             entry.mailbox.report_result(entry.id, Ok(&response));
-            entry.mailbox.record_end(true);
+            // A proxy can send another status after it has forwarded the request.
+            entry
+                .mailbox
+                .record_end([404, 405, 413].contains(&response.status));
             entry
                 .mailbox
                 .send_event(Event::Request(match entry.is_copy {
@@ -319,7 +318,7 @@ impl StreamReader {
         match (self.writer.kind, self.progress_count) {
             // A proxy may forward the first frame, and drop the rest of the request body.
             (StreamKind::Duplex, 1) => self.writer.send_probe(),
-            (StreamKind::Duplex, 2) => self.writer.confirm_duplex(Instant::now()),
+            (StreamKind::Duplex, 2) => self.writer.confirm_duplex(),
             _ => {}
         }
         let ids = self.writer.accept_batches(progress.batch_count);

@@ -25,8 +25,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A duplex stream that leaves a probe unanswered for this long takes no further batch, because its
 /// connection may be open only on our side.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long a duplex stream that answered no probe is not replaced.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum StreamKind {
@@ -63,7 +61,6 @@ struct State {
     needs_probe: bool,
     /// The time of the first probe since the latest response frame.
     silent_since: Option<Instant>,
-    replaceable_at: Option<Instant>,
     /// Taken by the first write after each poll of the body.
     waker: Option<Waker>,
 }
@@ -130,28 +127,13 @@ impl StreamWriter {
     }
 
     /// Records that a duplex stream has answered its first probe.
-    pub fn confirm_duplex(&self, now: Instant) {
+    pub fn confirm_duplex(&self) {
         let mut state = self.state.lock();
-        (state.takes_batches, state.replaceable_at) = (!state.is_closed, Some(now));
+        state.takes_batches = !state.is_closed;
     }
 
-    /// Delays the next duplex stream, unless this one has worked. A proxy causes `has_timed_out`.
-    pub fn record_end(&self, now: Instant, has_timed_out: bool) {
-        let delay = match has_timed_out {
-            true => TRIAL_INTERVAL,
-            false => PROBE_TIMEOUT,
-        };
-        self.state.lock().replaceable_at.get_or_insert(now + delay);
-    }
-
-    /// Whether it is a duplex stream that has answered no probe.
-    pub fn is_unconfirmed(&self) -> bool {
-        self.kind == StreamKind::Duplex && self.state.lock().replaceable_at.is_none()
-    }
-
-    pub fn is_replaceable(&self, now: Instant) -> bool {
-        let state = self.state.lock();
-        state.is_closed && state.replaceable_at.is_some_and(|time| time <= now)
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
     }
 
     /// Ends the request body after the frames so far.
@@ -220,11 +202,11 @@ impl StreamWriter {
         Some(state.entries.front()?.as_ref()?.sent_at)
     }
 
-    /// Whether it takes no further batch, and nobody waits for its answers.
+    /// Whether it takes no batch, and nobody waits for its answers.
     pub fn is_unneeded(&self) -> bool {
         let state = self.state.lock();
         let mut entries = state.entries.iter().flatten();
-        state.is_closed && entries.all(|entry| entry.mailbox.is_closed())
+        !state.takes_batches && entries.all(|entry| entry.mailbox.is_closed())
     }
 }
 

@@ -98,3 +98,19 @@ async fn waiting_submission_has_a_small_future() {
     let size_bytes = size_of_val(&fixture.client.submit_batch(&batch));
     assert!(size_bytes <= 640, "{size_bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn returns_to_a_duplex_stream_after_a_validator_was_silent() {
+    start_clock_ticks();
+    let fixture = Fixture::start(1).await;
+    settle_batches(&fixture, 3, Duration::from_secs(1)).await;
+    fixture.network.set_behavior([0], Behavior::Silent);
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        fixture.network.set_behavior([0], Behavior::Honest);
+    };
+    tokio::join!(settle_batches(&fixture, 20, Duration::from_secs(1)), resume);
+    let stream_count = count_streams(&fixture);
+    settle_batches(&fixture, 5, Duration::from_secs(1)).await;
+    assert_eq!(count_streams(&fixture), stream_count);
+}
