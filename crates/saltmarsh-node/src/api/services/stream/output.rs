@@ -16,6 +16,8 @@ use crate::api::state::capacity::Permit;
 
 /// The memory of a chunk without its bytes: its allocations, and its entries in queues.
 const CHUNK_MEMORY_BYTES: usize = 256;
+/// Holds a header, and the acknowledgement of a few batches.
+const ACKNOWLEDGEMENT_ALLOWANCE_BYTES: usize = 4 << 10;
 
 struct ReservedChunk {
     bytes: Vec<u8>,
@@ -105,6 +107,10 @@ impl<'a> StreamOutput<'a> {
             .session_id
             .is_some_and(|id| sessions.record_delivery(id, height))
         {
+            // The acknowledgement then follows without another copy of the certificate.
+            let byte_count =
+                finalization.certificate.signatures.len() + ACKNOWLEDGEMENT_ALLOWANCE_BYTES;
+            self.get_buffer().reserve_exact(byte_count);
             self.write_frame(&ResponseFrame::Certificate {
                 height,
                 finalization: finalization.to_bytes().into(),
