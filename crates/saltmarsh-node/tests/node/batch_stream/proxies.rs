@@ -7,12 +7,51 @@ use std::time::Duration;
 use saltmarsh_client as sdk;
 use tokio::task::JoinSet;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
 use super::client::*;
 use super::sign_singles;
 use crate::proxy::Proxy;
 use crate::support::*;
 
-/// A body of almost 1 MB, the limit of nginx, does not fit the buffers of a socket.
+/// nginx stops sending a request body when it receives the response head.
+#[tokio::test]
+async fn response_to_a_body_with_a_length_starts_after_that_body() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let (endpoint, batches) = (cluster.get_endpoint(0), sign_singles(&cluster, 2));
+    let body = Transcript::new(&cluster).encode_frames(&build_frames(&batches));
+    let head = format!(
+        "POST /v1/batches/stream HTTP/1.0\r\nAuthorization: {}\r\n\
+         Content-Type: application/octet-stream\r\nContent-Length: {}\r\n\r\n",
+        cluster.authorization,
+        body.len()
+    );
+    let mut socket = TcpStream::connect(cluster.load_config(0).api.listen_address)
+        .await
+        .unwrap();
+    let (last_byte, prefix) = body.split_last().unwrap();
+    socket
+        .write_all(&[head.as_bytes(), prefix].concat())
+        .await
+        .unwrap();
+    let is_final = async || endpoint.get_batch_status(&batches[0]).await.is_terminal();
+    wait_until("the first batch is final", is_final).await;
+    assert!(
+        socket.try_read(&mut [0]).is_err(),
+        "the response has started"
+    );
+    socket.write_u8(*last_byte).await.unwrap();
+    let mut response = Vec::new();
+    timeout(TIMEOUT, socket.read_to_end(&mut response))
+        .await
+        .unwrap()
+        .unwrap();
+    assert!(response.starts_with(b"HTTP/1.0 200"));
+}
+
+/// The body has almost 1 MB, the limit of nginx.
 async fn post_large_body(cluster: &TestCluster, proxy: &Proxy) {
     let frames = build_frames(&sign_singles(cluster, 1400));
     let transcript = post_frames(cluster, &proxy.endpoint, &frames).await;
