@@ -87,3 +87,8 @@ Two faults would have appeared only at these rates. Delays that count flushes, s
 
 A restored backup keeps its source's pruned ranges. Backfill requests them again if the local policy retains them, but until they arrived the API answered `history_pruned`.
 It now answers `history_unavailable` until the peers have refused them. Test: `pruned_payload_is_gone_for_good_only_after_the_peers_have_refused_it`.
+
+## Soak test
+
+`benchmarks/soak.py` has run only in a short form on the shared machine: 42 s of 150,000 batched transfers/s on loopback, with blocks of 5 ms. By thirds, RSS was 195, 399 and 415 MB,
+and local disk use 76, 158 and 193 MB, with two prunings per validator. The median p99 was 55, 39 and 59 ms, which the script reports as growth.
