@@ -7,7 +7,8 @@ use proptest::test_runner::RngSeed;
 use saltmarsh_api::*;
 use saltmarsh_types::testing::{TestConfig, TestNetwork, build_batch_id, build_transfer};
 use saltmarsh_types::{
-    AccountId, Batch, BatchContent, BatchKey, Height, Operation, Outcome, ParticipantId,
+    AccountId, Batch, BatchContent, BatchKey, Encode, Height, Operation, Outcome, ParticipantId,
+    Transfer,
 };
 use serde_json::{Value, json};
 
@@ -158,5 +159,34 @@ proptest! {
         if let Ok(cursor) = text.parse::<Cursor>() {
             prop_assert_eq!(cursor.to_string().parse(), Ok(cursor));
         }
+    }
+}
+
+#[test]
+fn json_of_a_transfer_has_exactly_its_options() {
+    let plain = json!({"payer": 0, "payee": 1, "amount": "2"});
+    let options = json!({
+        "deadline_ms": 3,
+        "message_digest": "04".repeat(32),
+        "original_reference": "05050505-0505-0505-0505-050505050505",
+        "is_linked": true,
+    });
+    let mut extended = plain.clone();
+    extended
+        .as_object_mut()
+        .unwrap()
+        .extend(options.as_object().unwrap().clone());
+    let fields = [&[30][..], &3u64.to_be_bytes(), &[4; 32], &[5; 16]].concat();
+    for (json, expected_suffix) in [(plain, vec![0]), (extended, fields)] {
+        let transfer =
+            Transfer::from(serde_json::from_value::<TransferJson>(json.clone()).unwrap());
+        assert_eq!(
+            transfer.to_bytes(),
+            [vec![0, 1, 2], expected_suffix].concat()
+        );
+        assert_eq!(
+            serde_json::to_value(TransferJson::from(transfer)).unwrap(),
+            json
+        );
     }
 }
