@@ -1,4 +1,4 @@
-//! The time by which the leader is judged. It runs slower while validators are late, so every tolerance of
+//! The time by which the leader is judged. It runs slower while validators are late or links are congested, so every tolerance of
 //! the service rule grows by the same factor, and only for the time that the lateness lasts.
 
 use std::time::Duration;
@@ -33,9 +33,12 @@ impl ServiceClock {
             .min(limits.timeout)
             .max(self.own_lateness.mul_f64(decay));
         let delivery_delay = self.own_lateness * STEPS_PER_DELIVERY;
-        self.extension = limits
-            .excess_timeout()
-            .max(delivery_delay.min(limits.processing_time() * (MAX_OWN_SLOWDOWN - 1)));
+        let max_extension = limits.processing_time() * (MAX_OWN_SLOWDOWN - 1);
+        let own_extension = match limits.is_congested {
+            true => max_extension,
+            false => delivery_delay.min(max_extension),
+        };
+        self.extension = limits.excess_timeout().max(own_extension);
         self.now += elapsed.div_f64(self.get_slowdown(limits));
     }
 

@@ -3,6 +3,9 @@
 
 use std::time::Duration;
 
+use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
+
+use super::ObservedProposal;
 use super::limits::RelayLimits;
 
 /// What all validators together may have outstanding before any block has taken a batch.
@@ -28,6 +31,10 @@ pub(super) struct FlowControl {
     own_cost: f64,
     /// The same for all batches.
     chain_bytes: f64,
+    /// `chain_bytes` when the load was last normal. Each change of leader halves it.
+    normal_chain_bytes: f64,
+    /// Whether consensus has not measured that the links carry full blocks.
+    has_small_window: bool,
     latest_block_at: Duration,
     /// The time covered by the blocks since the previous [`Self::update_load`].
     unrecorded_time: Duration,
@@ -47,13 +54,19 @@ impl FlowControl {
     }
 
     /// A gap in the chain counts as at most T, so that a new leader gets what its predecessor carried.
-    pub fn record_block(&mut self, now: Duration, payload_bytes: usize, limits: RelayLimits) {
+    pub fn record_block(
+        &mut self,
+        now: Duration,
+        proposal: &ObservedProposal,
+        limits: RelayLimits,
+    ) {
         let elapsed = now - std::mem::replace(&mut self.latest_block_at, now);
         let age = elapsed.min(limits.base_timeout);
         let decay = (-age.div_duration_f64(limits.averaging_time())).exp();
         self.unrecorded_time += age;
         self.own_cost *= decay;
-        self.chain_bytes = self.chain_bytes * decay + payload_bytes as f64;
+        self.chain_bytes = self.chain_bytes * decay + proposal.block.block().payload.len() as f64;
+        self.has_small_window = proposal.guaranteed_window_bytes < MIN_FULL_BUDGET_BYTES * 3 / 4;
     }
 
     pub fn set_leader_backlog(&mut self, has_leader_backlog: bool) {
@@ -63,6 +76,7 @@ impl FlowControl {
     /// A new leader gets no more than its predecessor has carried, until a block shows that it has room.
     pub fn handle_leader_change(&mut self) {
         self.has_leader_backlog = true;
+        self.normal_chain_bytes /= 2.0;
     }
 
     /// Records the cost of the clients' batches that a block has left pending.
@@ -78,6 +92,17 @@ impl FlowControl {
             Load::Backlogged(time) => Load::Backlogged(time + elapsed),
             _ => Load::Backlogged(Duration::ZERO),
         };
+        if self.load == Load::Normal {
+            self.normal_chain_bytes = self.chain_bytes;
+        }
+    }
+
+    /// Whether narrow links can explain this validator's backlog. An overload does not lower the chain's
+    /// rate, so they cannot if the leader carries less than half of the earlier load.
+    pub fn is_congested(&self) -> bool {
+        self.load != Load::Normal
+            && self.has_small_window
+            && 2.0 * self.chain_bytes >= self.normal_chain_bytes
     }
 
     pub fn is_saturated(&self) -> bool {

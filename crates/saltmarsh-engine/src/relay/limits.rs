@@ -23,6 +23,8 @@ pub(super) struct RelayLimits {
     pub validity_delay: Duration,
     /// What the service rule adds for the lateness of batch threads, beyond the slowdown of its clock.
     pub residual_delay: Duration,
+    /// See [`FlowControl::is_congested`](super::flow_control::FlowControl::is_congested).
+    pub is_congested: bool,
     /// The payload bytes per second of the recent blocks.
     pub chain_rate: u64,
     /// `max_payload_bytes_per_s`, which no leader can exceed.
@@ -43,6 +45,7 @@ impl RelayLimits {
                 CLOCK_RESOLUTION_MS.saturating_sub(parameters.max_clock_skew_ms),
             ),
             residual_delay: Duration::ZERO,
+            is_congested: false,
             chain_rate: 0,
             max_chain_rate: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count(),

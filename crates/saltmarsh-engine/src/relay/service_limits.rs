@@ -47,6 +47,23 @@ impl RelayLimits {
         duration.min(self.base_timeout / 8)
     }
 
+    /// What the latency budget adds for a block on links that may be narrow: 0 from a guaranteed window of
+    /// 256 KiB on, and 410 ms for a full block at 80 KiB.
+    pub fn get_upload_time(self, payload_bytes: usize, window_bytes: usize) -> Duration {
+        let fill = (payload_bytes as f64 / window_bytes as f64).min(1.0);
+        let shortfall = 1.0 - (window_bytes as f64 / MIN_FULL_BUDGET_BYTES as f64).min(1.0);
+        self.base_timeout.mul_f64(fill * shortfall)
+    }
+
+    /// The most that a block is assumed to have room for. On congested links, that is the budget of a full window (L6).
+    pub fn max_assumed_budget(self) -> usize {
+        if self.is_congested {
+            MIN_FULL_BUDGET_BYTES / 8
+        } else {
+            usize::MAX
+        }
+    }
+
     /// A leader gains no more by answering probes late: 200 ms.
     pub fn max_round_trip(self) -> Duration {
         self.base_timeout / 3
@@ -87,9 +104,14 @@ impl RelayLimits {
 
     /// The cost per second that a leader must serve while a batch of `cost` waits: the smallest window of payload
     /// and of views (L6), once per `finality_delay`. A block without room for a large batch can be half empty.
-    pub fn get_service_rate(self, cost: usize, finality_delay: Duration) -> RateLimit {
+    pub fn get_service_rate(
+        self,
+        cost: usize,
+        window_bytes: usize,
+        finality_delay: Duration,
+    ) -> RateLimit {
         let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
-        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(MIN_FULL_BUDGET_BYTES);
+        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(window_bytes);
         let cycle = finality_delay.max(self.max_service_lag());
         let rate = (window_cost as f64 / cycle.as_secs_f64()) as u64;
         RateLimit::new(rate.min(self.max_chain_rate / 6), 0)

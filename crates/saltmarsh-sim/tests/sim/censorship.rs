@@ -87,3 +87,27 @@ fn batches_are_relayed_around_a_failed_link_to_the_leader() {
         assert_eq!(cluster.get_leader(leader), Some(leader));
     }
 }
+
+fn run_overload(link_mbit_s: u32, transfers_per_s: u32) -> ScenarioReport {
+    let report = run_scenario(&format!(
+        "none --validators 13 --term-duration-ms 60000 --duration-s 15 --link-mbit-s {link_mbit_s} --transfers-per-s {transfers_per_s}"
+    ));
+    assert!(report.load.refusal_count > 0, "{report}");
+    let failed_count = report.count_failed_honest_terms();
+    assert_eq!(failed_count, 0, "honest terms failed: {report}");
+    report
+}
+
+/// These links carry about 20,000 transfers/s.
+#[test]
+fn twofold_overload_on_links_of_20_mbit_s_keeps_the_leader_and_the_goodput() {
+    let report = run_overload(20, 40_000);
+    assert!(report.load.goodput_per_s > 15_000.0, "{report}");
+}
+
+/// Expected failure: the leader looks like a censor before the validators' own backlogs show the overload.
+#[test]
+#[should_panic(expected = "honest terms failed")]
+fn twofold_overload_on_links_of_8_mbit_s_keeps_the_leader() {
+    run_overload(8, 14_000);
+}
