@@ -60,3 +60,10 @@ pub fn map_chunks<Item: Sync, Output: Send>(
     outputs.extend(right_outputs);
     outputs
 }
+
+/// Frees `value` on a worker, if there is one. Freeing many cold allocations takes as long as making them.
+pub fn drop_on_worker<Value: Send + 'static>(value: Value) {
+    if has_workers() && rayon_core::current_num_threads() > 1 {
+        rayon_core::spawn(move || drop(value));
+    }
+}

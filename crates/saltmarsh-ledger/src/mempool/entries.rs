@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
+use saltmarsh_crypto::parallel;
 use saltmarsh_types::{Batch, BatchKey, Digest, Height, Operation};
 
 use super::backlogs::Backlogs;
@@ -17,6 +18,9 @@ use super::{PendingBatch, QueueSize, Source};
 use crate::admission::{check_admission, is_governance};
 use crate::state::{BlockState, is_expired};
 use crate::{Ledger, VerifiedBatch};
+
+/// Freeing this many entries takes longer than waking a worker.
+const MIN_WORKER_ENTRIES: usize = 256;
 
 /// Applying `removed` and then `added` keeps a copy of the pending batches current.
 #[derive(Debug, Default)]
@@ -249,8 +253,10 @@ impl Entries {
         let executed_keys = &mut self.chain_index.executed_keys;
         let unfinalized = executed_keys.split_off(&finalized.header.height.next());
         let final_keys = mem::replace(executed_keys, unfinalized);
-        for key in final_keys.values().flatten() {
-            self.remove_batch(key);
+        let final_keys = final_keys.values().flatten();
+        let removed = Vec::from_iter(final_keys.filter_map(|key| self.remove_batch(key)));
+        if removed.len() >= MIN_WORKER_ENTRIES {
+            parallel::drop_on_worker(removed);
         }
         self.compact_slots();
     }
