@@ -36,6 +36,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(5);
 struct State {
     services: OnceLock<Arc<Services>>,
     is_leader: AtomicBool,
+    /// A validator that starts under load would spend the measured time in catch-up.
+    have_all_voted: AtomicBool,
     is_stopping: AtomicBool,
     transfer_count: AtomicU64,
     /// From the timestamp of each block to its finalization.
@@ -57,6 +59,10 @@ impl NodeHooks for Hooks {
         let consensus = context.validator.get_consensus();
         let is_leader = consensus.is_some_and(|consensus| consensus.is_leader());
         self.0.is_leader.store(is_leader, Ordering::Relaxed);
+        let mut peers = context.validator.list_peers().into_iter();
+        if is_leader && peers.all(|(_, peer)| peer.latest_vote_view.is_some()) {
+            self.0.have_all_voted.store(true, Ordering::Relaxed);
+        }
     }
 
     fn observe_finalized_block(&self, now: Now, block: &ExecutedBlock) {
@@ -106,6 +112,7 @@ fn generate_load(options: &Options, signatures: &[Signature], state: &State) {
         due_at += interval;
         thread::sleep(due_at.saturating_duration_since(Instant::now()));
         if state.is_leader.load(Ordering::Relaxed)
+            && state.have_all_voted.load(Ordering::Relaxed)
             && services.mempool.get_statistics().eligible.transfer_count < max_backlog
         {
             let now_ms = read_clocks().unix_ms;
