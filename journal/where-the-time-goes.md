@@ -51,3 +51,7 @@ In `reference`, no validator was last in more than 14% of the blocks, and the ta
 2. The SDK costs about 20 times as much CPU time per single as a validator, and cancels more attempts than there are batches.
 3. At 25,000/s, consensus itself slows from 178 to 346 ms, and honest terms fail, while a third of a thread and a fifth of a link are in use.
    The block path and the leader rules are therefore next.
+
+## After the streaming route: commit d70b0f37
+
+The question: 13 validators on one machine have certificates of 6 KB and no slow machines. Do the streams, the forwarding credit and the new timeouts also hold with 151?
