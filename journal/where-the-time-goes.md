@@ -55,3 +55,27 @@ In `reference`, no validator was last in more than 14% of the blocks, and the ta
 ## After the streaming route: commit d70b0f37
 
 The question: 13 validators on one machine have certificates of 6 KB and no slow machines. Do the streams, the forwarding credit and the new timeouts also hold with 151?
+
+They did not yet. One run each, on machines with up to 61% steal time. Both are void, with generator delays of 558 and 50.3 ms.
+
+| | 10,000 singles/s, default parameters | 25,000 singles/s, `high-throughput` |
+|---|---|---|
+| **Limit: p50; p99** | 388 to 435; 622 to 674 | 238 to 292; 336 to 386 |
+| **Measured: p50; p99** | 1,451; **38,835** | 485; **4,272** |
+| Goodput/s; attempts per batch | 6,442; 2.1 | 23,757; 1.2 |
+| Submission to proposal: p50; p99 | 178; 21,072 | 143; 3,927 |
+| Proposal to finality | 251; 409 | 317; 825 |
+| Finality to verified acknowledgement | 56; 18,457 | 21; 774 |
+| Median block voted by half; 90%; all | 75; 114; 465 | 106; 162; 395 |
+| Median block final at half; 90%; all | 254; 313; 4,441 | 313; 365; 643 |
+| Cores of the median validator; of the leader | 0.36; 0.47 | 0.57; 0.74 |
+| Its consensus thread computes; lacks a core; waits | 19%; 9%; 72% | 33%; 20%; 47% |
+| That thread in commits; in socket writes | 1%; 3% | 2%; 7% |
+| Sent Mbit/s: median; most | 63; 122 | 218; 299 |
+| Generators' CPU time per transfer, µs | 1,351 | 499 |
+| Failed terms | 0 | 1 |
+
+- **The first run is the collapse of one generator.** It had 583 clients and 48% of the traffic, and its p50 was 19 s. Its clients opened connections to all 151 validators,
+  and 64,017 attempts failed with their streams. Six of the other seven generators had a p99 of 609 to 1,052.
+- **The second run's tail is one failed term.** The ingress validators refused 18,167 batches in the following seconds, although the links had 700 Mbit/s to spare.
+- **The last validators** were again on the machines with 43 to 61% steal time. In the first run, two of them stayed over 4 s behind.
