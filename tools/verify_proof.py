@@ -950,6 +950,7 @@ class Header:
     """The fields of a `Header` that a verifier uses. `header_hash` covers the others."""
 
     header_hash: bytes
+    heads_root: bytes | None
     epoch: int
     height: int
     view: int
@@ -977,12 +978,15 @@ class Header:
 
 def read_header(reader: Reader) -> Header:
     start = reader.offset
-    version = reader.read_version(2)
+    version = reader.read_version(3)
     fields = reader.read_raw(HEADER_FORMAT.size)
-    if version == 2:
+    if version >= 2:
         reader.read_raw(reader.read_bounded(2, "leader_state length", 0, 2355))
+    roots = (reader.read_digest(), reader.read_digest()) if version == 3 else None
     header_hash = hash_parts(b"SM1:HEAD", reader.get_bytes_since(start))
-    return Header(header_hash, *HEADER_FORMAT.unpack(fields))
+    if roots:
+        header_hash = hash_parts(b"SM5:HEAD", header_hash, roots[0])
+    return Header(header_hash, roots[1] if roots else None, *HEADER_FORMAT.unpack(fields))
 
 
 @dataclass(frozen=True)
@@ -1150,7 +1154,8 @@ def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
     if header is None:
         raise VerificationError("a balance claim requires a full header")
     account_count, metadata_digest = reader.read_integer(8), reader.read_digest()
-    records = reader.read_list(lambda _: reader.read_raw(16 + SALT_BYTES + (kind == 2)), 2**20)
+    record_size = 16 + SALT_BYTES + (9 if kind == 2 else 0)
+    records = reader.read_list(lambda _: reader.read_raw(record_size), 2**20)
     leaves = [(int.from_bytes(record[:4], "big"), record) for record in records]
     accounts_root, _ = compute_root("account", leaves, account_count, reader.read_siblings())
     height = header.checkpoint_height

@@ -98,6 +98,12 @@ pub struct HeaderJson {
     )]
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub leader_state: Option<bytes::Bytes>,
+    /// Absent before version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub entries_root: Option<Digest>,
+    /// Absent before version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heads_root: Option<Digest>,
 }
 
 impl From<&Header> for HeaderJson {
@@ -122,6 +128,8 @@ impl From<&Header> for HeaderJson {
             state_root: header.state_root,
             leader_state: (header.version != HeaderVersion::V1)
                 .then(|| header.leader_state.clone()),
+            entries_root: header.version.has_entries().then_some(header.entries_root),
+            heads_root: header.version.has_entries().then_some(header.heads_root),
         }
     }
 }

@@ -1,13 +1,11 @@
 //! The feed of finalized transfers, and account statements.
 
-use std::fmt;
-use std::str::FromStr;
-
+pub use saltmarsh_types::Cursor;
 use saltmarsh_types::{
     AccountId, BatchId, Claims, Decode, DecodeError, Digest, Encode, Height, Outcome,
     ParticipantId, Reader, Receipt, Reference, Transfer, TransferOptions, json,
 };
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "openapi")]
 use crate::schema::*;
@@ -17,64 +15,6 @@ use crate::{Amount, AsString, ClaimRequest, TotalAmount};
 pub const DEFAULT_PAGE_ENTRIES: u32 = 1000;
 /// Largest `limit` of a feed or statement page.
 pub const MAX_PAGE_ENTRIES: u32 = 10_000;
-
-/// A receipt's position in the ledger, the same on every validator. The text form is
-/// `HEIGHT:INDEX`; `HEIGHT` alone means index 0.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Cursor {
-    pub height: Height,
-    /// The receipt's index in the block.
-    pub index: u16,
-}
-
-impl Cursor {
-    /// Returns the position of the first receipt at `height`.
-    pub fn from_height(height: Height) -> Self {
-        Self { height, index: 0 }
-    }
-
-    /// The following position. An index past the end of a block continues at the next block.
-    #[must_use]
-    pub fn next(self) -> Self {
-        match self.index.checked_add(1) {
-            Some(index) => Self { index, ..self },
-            None => Self::from_height(self.height.next()),
-        }
-    }
-}
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}", self.height, self.index)
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = DecodeError;
-
-    fn from_str(text: &str) -> Result<Self, DecodeError> {
-        let (height, index) = text.split_once(':').unwrap_or((text, "0"));
-        match (height.parse(), index.parse()) {
-            (Ok(height), Ok(index)) => Ok(Self { height, index }),
-            _ => Err(DecodeError::invalid(
-                "cursor",
-                format!("{text:?} is not HEIGHT or HEIGHT:INDEX"),
-            )),
-        }
-    }
-}
-
-impl Serialize for Cursor {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
-    }
-}
-
-impl<'de> Deserialize<'de> for Cursor {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        AsString::deserialize(deserializer)
-    }
-}
 
 /// An entry must match all the given filters.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

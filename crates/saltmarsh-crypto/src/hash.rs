@@ -21,7 +21,7 @@ impl Digest {
     }
 
     /// Returns the concatenation of `digests` without copying.
-    pub(crate) fn flatten_slice(digests: &[Self]) -> &[u8] {
+    pub fn flatten_slice(digests: &[Self]) -> &[u8] {
         // SAFETY: `Digest` is a transparent wrapper of a byte array.
         unsafe { std::slice::from_raw_parts(digests.as_ptr().cast(), size_of_val(digests)) }
     }

@@ -12,9 +12,7 @@ pub type Salt = [u8; SALT_BYTES];
 /// Returns the salts of `key` from index `first_index`. They are consecutive slices of the ChaCha20
 /// keystream of RFC 8439 with a zero nonce and an initial counter of 0.
 pub fn generate_salts(key: Digest, first_index: u32) -> impl Iterator<Item = Salt> {
-    const WORDS_PER_SALT: u128 = SALT_BYTES as u128 / 4;
-    let mut keystream = ChaCha20Rng::from_seed(key.0);
-    keystream.set_word_pos(u128::from(first_index) * WORDS_PER_SALT);
+    let mut keystream = start_keystream(key, first_index);
     std::iter::repeat_with(move || {
         let mut salt = Salt::default();
         for half in salt.as_chunks_mut().0 {
@@ -22,6 +20,18 @@ pub fn generate_salts(key: Digest, first_index: u32) -> impl Iterator<Item = Sal
         }
         salt
     })
+}
+
+/// Like [`generate_salts`], and faster for many salts.
+pub fn fill_salts(key: Digest, first_index: u32, salts: &mut [Salt]) {
+    start_keystream(key, first_index).fill_bytes(salts.as_flattened_mut());
+}
+
+fn start_keystream(key: Digest, first_index: u32) -> ChaCha20Rng {
+    const WORDS_PER_SALT: u128 = SALT_BYTES as u128 / 4;
+    let mut keystream = ChaCha20Rng::from_seed(key.0);
+    keystream.set_word_pos(u128::from(first_index) * WORDS_PER_SALT);
+    keystream
 }
 
 #[cfg(test)]
@@ -46,6 +56,9 @@ mod tests {
         for first_index in 0..40 {
             let expected = generate_salts(key, 0).skip(first_index as usize).take(40);
             assert!(expected.eq(generate_salts(key, first_index).take(40)));
+            let mut salts = [Salt::default(); 40];
+            fill_salts(key, first_index, &mut salts);
+            assert!(generate_salts(key, first_index).take(40).eq(salts));
         }
     }
 }

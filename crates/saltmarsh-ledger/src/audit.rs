@@ -1,16 +1,16 @@
 //! The checks that [`crate::Ledger::replay_block`] omits, in a form that runs on any thread.
 
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{Batch, ExecutedBlock, ValidatorSet};
+use saltmarsh_types::{Batch, ExecutedBlock};
 
 use crate::admission::{resolve_signing_key, verify_possession_proof, verify_signatures};
-use crate::builder::{complete_header, start_header};
+use crate::builder::{set_receipt_fields, start_header};
 use crate::validation::compare_headers;
 use crate::{BatchError, FinalizedMetadata, InvalidBlock};
 
 impl FinalizedMetadata {
     /// Checks the header and the batch signatures of `block`, whose replay on this state succeeded
-    /// and produced `next_validator_set`. Replay and this check together equal validation.
+    /// and produced `child`. Replay and this check together equal validation.
     /// `uses_batch_verifier` replaces [`Self::verify_signature`] with the validators' verifier.
     ///
     /// # Panics
@@ -18,7 +18,7 @@ impl FinalizedMetadata {
     pub fn verify_child(
         &self,
         block: &ExecutedBlock,
-        next_validator_set: &ValidatorSet,
+        child: &Self,
         uses_batch_verifier: bool,
     ) -> Result<(), InvalidBlock> {
         let ExecutedBlock {
@@ -30,7 +30,12 @@ impl FinalizedMetadata {
         } = block;
         let mut expected = start_header(&self.state, header.view, header.timestamp_ms)?
             .expect("the caller has set the state root");
-        complete_header(&mut expected, batches, outcomes, next_validator_set);
+        set_receipt_fields(&mut expected, batches, outcomes, child.validator_set());
+        if let Some(feeds) = &child.state.feeds {
+            // Replay has reproduced the entry values.
+            expected.entries_root = block.build_entries_tree()?.root();
+            expected.heads_root = feeds.compute_heads_root();
+        }
         expected.payload_digest = hash_bytes(payload);
         compare_headers(header, &expected)?;
         let results: Vec<_> = if uses_batch_verifier {

@@ -4,12 +4,12 @@
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_crypto::{hash_bytes, parallel};
 use saltmarsh_types::{
-    Batch, Block, Digest, Header, Outcome, ParticipantId, ValidatorSet, View, decode_payload,
-    encode_payload, hash_receipts,
+    Batch, Block, Digest, Header, Outcome, ParticipantId, SaltedTree, ValidatorSet, View,
+    decode_payload, derive_entry_salt_key, encode_payload, hash_receipts,
 };
 
 use crate::admission::{PayloadChecker, is_governance, replaces_authority, verify_signatures};
-use crate::ledger::EvaluatedBlock;
+use crate::ledger::{EvaluatedBlock, Transition};
 use crate::state::BlockState;
 use crate::{InvalidBlock, Ledger, Mempool, VerifiedBatch};
 
@@ -52,9 +52,34 @@ pub(crate) fn start_header(
     }))
 }
 
-/// Sets the fields that [`start_header`] omits, except `payload_digest`, `shard_root` and `leader_state`.
-/// Returns the tree of the receipts.
-pub(crate) fn complete_header(
+impl Transition {
+    /// Sets the fields that [`start_header`] omits, except `payload_digest`, `shard_root` and `leader_state`.
+    /// Consumes the entries, and returns the tree of the receipts.
+    pub fn complete_header(&mut self, header: &mut Header, batches: &[Batch]) -> MerkleTree {
+        let entries = std::mem::take(&mut self.execution.entries);
+        let (execution, salt_key) = (&self.execution, derive_entry_salt_key(&self.salt_seed));
+        let (receipts_tree, roots) = parallel::join(
+            size_of_val(entries.as_slice()),
+            || {
+                set_receipt_fields(
+                    header,
+                    batches,
+                    &execution.outcomes,
+                    &self.next_validator_set,
+                )
+            },
+            || {
+                let heads_root = execution.feeds.as_ref()?.compute_heads_root();
+                Some((SaltedTree::new(entries, salt_key).root(), heads_root))
+            },
+        );
+        (header.entries_root, header.heads_root) = roots.unwrap_or_default();
+        receipts_tree
+    }
+}
+
+/// Sets the fields that follow from the arguments, and returns the tree of the receipts.
+pub(crate) fn set_receipt_fields(
     header: &mut Header,
     batches: &[Batch],
     outcomes: &[Outcome],
@@ -217,13 +242,8 @@ impl Ledger {
         let next_set = checker.into_next_validator_set();
         let size_bytes = parent.parameters().max_block_bytes as usize - free_bytes;
         let execute_batches = || {
-            let transition = self.execute_payload(parent, &header, &batches, next_set);
-            let receipts_tree = complete_header(
-                &mut header,
-                &batches,
-                &transition.execution.outcomes,
-                &transition.next_validator_set,
-            );
+            let mut transition = self.execute_payload(parent, &header, &batches, next_set);
+            let receipts_tree = transition.complete_header(&mut header, &batches);
             (transition, receipts_tree)
         };
         let prepare_payload = || {

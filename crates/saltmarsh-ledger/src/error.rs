@@ -87,7 +87,9 @@ pub enum InvalidBlock {
     MalformedPayload(#[from] DecodeError),
     #[error("batch {} of participant {} is invalid: {cause}", key.id, key.participant)]
     InvalidBatch { key: BatchKey, cause: BatchError },
-    #[error("executing the block at height {0} does not reproduce its recorded outcomes")]
+    #[error(
+        "executing the block at height {0} does not reproduce its recorded outcomes or entry values"
+    )]
     OutcomeMismatch(Height),
 }
 

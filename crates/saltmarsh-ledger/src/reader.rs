@@ -7,15 +7,16 @@ use arc_swap::ArcSwap;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_types::{
-    AccountId, AccountRestrictions, Batch, BatchKey, Digest, Genesis, Header, Height, Participant,
-    ParticipantId, ValidatorSet,
+    AccountId, AccountRestrictions, Batch, BatchKey, Cursor, Digest, Genesis, Header, Height,
+    Participant, ParticipantId, ValidatorSet,
 };
 
 use crate::admission::{check_admission, verify_signatures};
 use crate::balances::Balances;
 use crate::state::{BlockState, is_expired};
 use crate::{
-    AuthorityState, BatchError, OwnedRange, ReferenceLog, Supply, SuspensionState, VerifiedBatch,
+    AuthorityState, BatchError, BlockHeads, OwnedRange, ReferenceLog, Supply, SuspensionState,
+    VerifiedBatch,
 };
 
 /// An account after the finalized block at `height`.
@@ -23,6 +24,8 @@ use crate::{
 pub struct AccountState {
     pub owner: ParticipantId,
     pub balance: u64,
+    /// The cursor after its latest settled receipt, since protocol version 5.
+    pub start: Option<Cursor>,
     pub restrictions: AccountRestrictions,
     pub height: Height,
 }
@@ -49,7 +52,7 @@ pub struct BatchLookup {
 
 /// The immutable state after one finalized block.
 ///
-/// It retains up to 128 KB for each block finalized later. A job that waits or yields must hold a
+/// It retains up to 192 KB for each block finalized later. A job that waits or yields must hold a
 /// clone of its [`FinalizedMetadata`] instead.
 pub struct FinalizedState {
     pub(crate) metadata: FinalizedMetadata,
@@ -66,9 +69,15 @@ impl Deref for FinalizedState {
 
 impl FinalizedState {
     pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
+        let value = self.balances.get_value(account);
         Some(AccountState {
             owner: self.get_owner(account)?,
-            balance: self.balances.get_balance(account),
+            balance: value.balance,
+            start: self
+                .state
+                .feeds
+                .as_ref()
+                .map(|feeds| value.start.max(feeds.first_start).to_cursor()),
             restrictions: self.state.registry.get_restrictions(account),
             height: self.height(),
         })
@@ -147,6 +156,31 @@ impl FinalizedMetadata {
 
     pub fn get_reference_log(&self, signer: ParticipantId) -> ReferenceLog {
         self.state.reference_logs.get_log(signer)
+    }
+
+    /// Returns the first cursor of protocol version 5, once that has started. No earlier receipt has entries.
+    pub fn get_first_entry_cursor(&self) -> Option<Cursor> {
+        Some(self.state.feeds.as_ref()?.first_start.to_cursor())
+    }
+
+    /// Returns the cursor after the latest receipt in the feed of `participant`, since protocol version 5.
+    pub fn get_feed_start(&self, participant: ParticipantId) -> Option<Cursor> {
+        Some(
+            self.state
+                .feeds
+                .as_ref()?
+                .get_start(participant)
+                .to_cursor(),
+        )
+    }
+
+    /// The heads of this block and its latest ancestors, newest first. A restored ledger has none
+    /// from before its snapshot.
+    pub fn recent_heads(&self) -> &[Arc<BlockHeads>] {
+        self.state
+            .feeds
+            .as_ref()
+            .map_or(&[], |feeds| feeds.recent_heads())
     }
 
     /// Returns the owner of `account`, which never changes.

@@ -27,16 +27,22 @@ impl_struct_codec!(ReferenceLog {
     is_guard_required
 });
 
+pub(crate) type LogSummaries = RedBlackTreeMapSync<ParticipantId, ReferenceLog>;
+
 /// All logs after one block. Clones share their contents.
 #[derive(Clone, Default)]
 pub(crate) struct ReferenceLogs {
-    logs: RedBlackTreeMapSync<ParticipantId, ReferenceLog>,
+    logs: LogSummaries,
     window: GuardWindow,
 }
 
 impl ReferenceLogs {
     pub fn get_log(&self, signer: ParticipantId) -> ReferenceLog {
         self.logs.get(&signer).copied().unwrap_or_default()
+    }
+
+    pub fn summaries(&self) -> &LogSummaries {
+        &self.logs
     }
 
     pub fn is_empty(&self) -> bool {

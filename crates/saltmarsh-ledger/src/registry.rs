@@ -64,6 +64,16 @@ impl Ownership {
         self.get_ranges_from(account).first().copied()
     }
 
+    /// Returns the owner of each of `accounts`, or the authority for one that does not exist.
+    pub fn find_owners(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<ParticipantId> {
+        let get_owner = |range: OwnedRange| range.owner;
+        let find_owner = |account| {
+            self.find_range(account)
+                .map_or(ParticipantId::AUTHORITY, get_owner)
+        };
+        accounts.map(find_owner).collect()
+    }
+
     pub fn append_accounts(&mut self, owner: ParticipantId, account_count: u32) {
         if account_count == 0 {
             return;

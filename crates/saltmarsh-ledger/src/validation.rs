@@ -12,7 +12,7 @@ use saltmarsh_types::{
 };
 
 use crate::admission::{PayloadChecker, check_signatures};
-use crate::builder::{complete_header, start_header};
+use crate::builder::start_header;
 use crate::ledger::EvaluatedBlock;
 use crate::state::BlockState;
 use crate::{InvalidBlock, Ledger};
@@ -73,6 +73,7 @@ impl Ledger {
             payload: block.payload,
             batches,
             outcomes: transition.execution.outcomes.clone(),
+            entry_values: transition.entry_values.clone(),
         });
         self.store_block(&parent, executed.clone(), transition, Some(receipts_tree));
         Ok(Validity::Valid(executed))
@@ -91,13 +92,8 @@ impl Ledger {
             let execute_batches = || {
                 let next_set = check_payload(parent, header.timestamp_ms, &batches)?;
                 verify_batches(parent, &list_privileged_batches(parent, &batches))?;
-                let transition = self.execute_payload(parent, &header, &batches, next_set);
-                let receipts_tree = complete_header(
-                    &mut header,
-                    &batches,
-                    &transition.execution.outcomes,
-                    &transition.next_validator_set,
-                );
+                let mut transition = self.execute_payload(parent, &header, &batches, next_set);
+                let receipts_tree = transition.complete_header(&mut header, &batches);
                 Ok::<_, InvalidBlock>((transition, receipts_tree))
             };
             let verify_transfers = || verify_transfer_batches(parent, &batches);
@@ -130,7 +126,7 @@ impl Ledger {
             });
         }
         if let Some(known) = self.get_block(&block.digest) {
-            if known.outcomes != block.outcomes {
+            if known.outcomes != block.outcomes || known.entry_values != block.entry_values {
                 return Err(InvalidBlock::OutcomeMismatch(header.height));
             }
         } else {
@@ -152,7 +148,9 @@ impl Ledger {
                 &next_set.digest(),
             )?;
             let transition = self.execute_payload(&parent, header, &block.batches, next_set);
-            if transition.execution.outcomes != block.outcomes {
+            if transition.execution.outcomes != block.outcomes
+                || transition.entry_values != block.entry_values
+            {
                 return Err(InvalidBlock::OutcomeMismatch(header.height));
             }
             self.store_block(&parent, Arc::new(block.clone()), transition, None);
@@ -274,7 +272,7 @@ pub(crate) fn compare_headers(actual: &Header, expected: &Header) -> Result<(), 
     compare_fields!(
         epoch height view parent timestamp_ms payload_size payload_digest receipt_count
         receipts_root history_root total_transfer_count validator_set next_validator_set
-        checkpoint_height state_root
+        checkpoint_height state_root entries_root heads_root
     );
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use saltmarsh_crypto::parallel;
-use saltmarsh_types::{AccountId, Batch, MAX_BLOCK_TRANSFERS, Transfer};
+use saltmarsh_types::{AccountId, AccountValue, Batch, MAX_BLOCK_TRANSFERS, Transfer};
 
 use crate::balances::{Balances, Overlay};
 
@@ -37,7 +37,7 @@ impl SlotIndex {
     ///
     /// A leader runs many blocks ahead of finality, and most of their accounts are not in this block.
     /// A Bloom filter with one hash function removes those without an unpredictable branch.
-    fn list_changes(&self, overlays: &[Arc<Overlay>]) -> Vec<(Slot, u64)> {
+    fn list_changes(&self, overlays: &[Arc<Overlay>]) -> Vec<(Slot, AccountValue)> {
         const BITS_PER_ACCOUNT: usize = 16;
         const CHUNK_ENTRIES: usize = 256;
         if overlays.is_empty() || self.accounts.is_empty() {
@@ -50,7 +50,7 @@ impl SlotIndex {
         for index in self.accounts.iter().copied().map(get_bit_index) {
             filter[index / 8] |= 1 << (index % 8);
         }
-        let (mut changes, mut candidates) = (Vec::new(), [(AccountId(0), 0); CHUNK_ENTRIES]);
+        let (mut changes, mut candidates) = (Vec::new(), [Default::default(); CHUNK_ENTRIES]);
         for chunk in overlays
             .iter()
             .rev()
@@ -62,7 +62,7 @@ impl SlotIndex {
                 candidates[candidate_count] = entry;
                 candidate_count += usize::from(filter[index / 8] >> (index % 8) & 1);
             }
-            let find_change = |&(account, balance)| Some((self.find_slot(account)?, balance));
+            let find_change = |&(account, value)| Some((self.find_slot(account)?, value));
             changes.extend(candidates[..candidate_count].iter().filter_map(find_change));
         }
         changes
@@ -83,7 +83,8 @@ impl SlotIndex {
 
 /// Every field is indexed by slot. An account that does not exist has a slot too, with a balance of 0.
 pub(crate) struct WorkingSet {
-    accounts: Vec<AccountId>,
+    /// Execution leaves the values from before the block. Deriving the entries then advances them.
+    pub accounts: Overlay,
     balances: Vec<u64>,
 }
 
@@ -108,18 +109,18 @@ impl WorkingSet {
                 index.assign_slot(transfer.payee),
             ]);
         }
-        let load_balances = || -> Vec<u64> {
-            let load_balance = |&account: &AccountId| finalized_balances.load_latest(account);
-            index.accounts.iter().map(load_balance).collect()
+        let load_accounts = || -> Overlay {
+            let load_account = |&account| (account, finalized_balances.load_latest(account));
+            index.accounts.iter().map(load_account).collect()
         };
-        let (mut balances, changes) =
-            parallel::join(size_of::<Transfer>() * receipt_count, load_balances, || {
+        let (mut accounts, changes) =
+            parallel::join(size_of::<Transfer>() * receipt_count, load_accounts, || {
                 index.list_changes(ancestor_overlays)
             });
-        for (slot, balance) in changes {
-            balances[usize::from(slot)] = balance;
+        for (slot, value) in changes {
+            accounts[usize::from(slot)].1 = value;
         }
-        let accounts = index.accounts;
+        let balances = accounts.iter().map(|(_, value)| value.balance).collect();
         (Self { accounts, balances }, transfer_slots)
     }
 
@@ -128,11 +129,21 @@ impl WorkingSet {
         &mut self.balances[usize::from(slot)]
     }
 
-    /// Returns the balances of the accounts below `account_count`.
-    pub fn into_overlay(self, account_count: u32) -> Overlay {
-        let mut overlay = Overlay::with_capacity(self.accounts.len());
-        let entries = self.accounts.into_iter().zip(self.balances);
-        overlay.extend(entries.filter(|(account, _)| account.0 < account_count));
+    /// Returns the values of the accounts below `account_count`.
+    ///
+    /// # Panics
+    /// Panics if `has_entries` is set, and the entries end with other balances than execution did.
+    pub fn into_overlay(self, account_count: u32, has_entries: bool) -> Overlay {
+        let (mut overlay, mut balances) = (self.accounts, self.balances.into_iter());
+        overlay.retain_mut(|(account, value)| {
+            let balance = balances.next().expect("each slot has a balance");
+            assert!(
+                !has_entries || value.balance == balance,
+                "the entries misstate the balance of account {account}"
+            );
+            value.balance = balance;
+            account.0 < account_count
+        });
         overlay
     }
 }
@@ -140,7 +151,7 @@ impl WorkingSet {
 #[cfg(test)]
 mod tests {
     use saltmarsh_types::testing::build_transfer;
-    use saltmarsh_types::{BatchContent, BatchId, BatchKey, ParticipantId};
+    use saltmarsh_types::{BatchContent, BatchId, BatchKey, ParticipantId, Start};
 
     use super::*;
 
@@ -154,11 +165,15 @@ mod tests {
             [(2, 0), (0, 4), (1, u32::MAX)].map(|(payer, payee)| build_transfer(payer, payee, 1));
         let batch =
             Batch::from_parts(key, None, &BatchContent::Transfers(transfers.into()), &[]).unwrap();
+        let build_value = |balance| AccountValue {
+            balance,
+            start: Start(balance + 100),
+        };
         let build_overlay = |entries: &[(u32, u64)]| {
             Overlay::from_iter(
                 entries
                     .iter()
-                    .map(|&(account, balance)| (AccountId(account), balance)),
+                    .map(|&(account, balance)| (AccountId(account), build_value(balance))),
             )
         };
         let ancestor_overlays = [
@@ -166,12 +181,12 @@ mod tests {
             build_overlay(&[(1, 21), (2, 22)]),
         ]
         .map(Arc::new);
-        let balances = Balances::new(vec![10, 11, 12, 13]);
+        let balances = Balances::new([10, 11, 12, 13].map(build_value).into());
         let (working_set, transfer_slots) =
             WorkingSet::load(&balances, &ancestor_overlays, &[batch]);
         assert_eq!(transfer_slots, [[0, 1], [1, 2], [3, 4]]);
         assert_eq!(
-            working_set.into_overlay(4),
+            working_set.into_overlay(4, false),
             build_overlay(&[(2, 22), (0, 10), (1, 31)])
         );
     }

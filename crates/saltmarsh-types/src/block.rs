@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use saltmarsh_crypto::{Digest, hash_bytes, merkle};
 
-use crate::codec::{check_limit, write_varint};
-use crate::{Batch, Decode, DecodeError, Encode, Header, Outcome, Reader, hash_receipts};
+use crate::codec::{check_limit, write_bytes, write_varint};
+use crate::{
+    Batch, Decode, DecodeError, Encode, EntryValues, Header, Outcome, Reader, hash_receipts,
+};
 
 /// Largest payload, in bytes: it holds 4,000 batches of one transfer under any signature scheme,
 /// or the largest validator set change.
@@ -80,7 +82,8 @@ impl Decode for Block {
 
 /// A block with its decoded batches and one outcome per receipt.
 ///
-/// The encoding is the block followed by the outcomes as maximal (length, outcome) runs.
+/// The encoding is the block followed by the outcomes as maximal (length, outcome) runs, and since
+/// header version 3 by `entry_values`, if it has receipts.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ExecutedBlock {
     pub header: Header,
@@ -89,6 +92,7 @@ pub struct ExecutedBlock {
     pub payload: Bytes,
     pub batches: Vec<Batch>,
     pub outcomes: Vec<Outcome>,
+    pub entry_values: EntryValues,
 }
 
 /// One batch of an [`ExecutedBlock`].
@@ -114,7 +118,8 @@ impl ExecutedBlock {
         })
     }
 
-    /// Checks that the header commits to the payload and the outcomes. Decoding does not.
+    /// Checks that the header commits to the payload, the outcomes and the entry values.
+    /// Decoding does not.
     pub fn verify_contents(&self) -> Result<(), DecodeError> {
         if hash_bytes(&self.payload) != self.header.payload_digest {
             return Err(DecodeError::invalid(
@@ -130,8 +135,29 @@ impl ExecutedBlock {
                 "their root differs from receipts_root",
             ));
         }
+        if self.header.version.has_entries() {
+            self.build_entries_tree()?;
+        }
         Ok(())
     }
+
+    /// Appends the part of the encoding that follows the payload.
+    pub fn encode_results(&self, output: &mut Vec<u8>) {
+        write_outcomes(output, &self.outcomes);
+        if has_entry_values(&self.header) {
+            write_bytes(output, self.entry_values.as_bytes());
+        }
+    }
+
+    /// The size of the payload and the entry values, which is most of the encoding.
+    pub fn get_body_bytes(&self) -> usize {
+        self.payload.len() + self.entry_values.as_bytes().len()
+    }
+}
+
+/// The encoding of an empty block is its header, so the block store keeps nothing else for it.
+fn has_entry_values(header: &Header) -> bool {
+    header.version.has_entries() && header.receipt_count > 0
 }
 
 /// Appends `outcomes` as maximal runs of (varint length, outcome).
@@ -170,7 +196,7 @@ impl Encode for ExecutedBlock {
     fn encode(&self, output: &mut Vec<u8>) {
         self.header.encode(output);
         output.extend_from_slice(&self.payload);
-        write_outcomes(output, &self.outcomes);
+        self.encode_results(output);
     }
 }
 
@@ -187,7 +213,12 @@ impl Decode for ExecutedBlock {
             return Err(DecodeError::invalid("receipt_count", reason));
         }
         let outcomes = read_outcomes(reader, receipt_count)?;
+        let entry_values = match has_entry_values(&header) {
+            true => EntryValues::read(reader, receipt_count)?,
+            false => EntryValues::default(),
+        };
         Ok(Self {
+            entry_values,
             digest: header.compute_digest(),
             header,
             payload,

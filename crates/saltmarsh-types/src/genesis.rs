@@ -254,6 +254,7 @@ impl Genesis {
             payload: Bytes::new(),
             batches: Vec::new(),
             outcomes: Vec::new(),
+            entry_values: Default::default(),
         }
     }
 }

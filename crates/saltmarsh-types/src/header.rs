@@ -9,11 +9,15 @@ use crate::{
     define_format_version, get_max_faulty, impl_struct_codec,
 };
 
-/// Size of an encoded version 1 header, in bytes. Version 2 appends the leader state.
+/// Size of an encoded version 1 header, in bytes. Version 2 appends the leader state, and version 3
+/// then two roots.
 pub const HEADER_BYTES: usize = 313;
+/// Size of `entries_root` and `heads_root`.
+pub const FEED_ROOTS_BYTES: usize = 2 * size_of::<Digest>();
 
 const BLOCK_TAG: &[u8; 8] = b"SM1:BLCK";
 const HEADER_TAG: &[u8; 8] = b"SM1:HEAD";
+const OUTER_HEADER_TAG: &[u8; 8] = b"SM5:HEAD";
 
 define_format_version! {
     #[derive(Default)]
@@ -21,6 +25,14 @@ define_format_version! {
         V1 = 1,
         #[default]
         V2 = 2,
+        V3 = 3,
+    }
+}
+
+impl HeaderVersion {
+    /// Whether a header has `entries_root` and `heads_root`, and its stored block has entry values.
+    pub fn has_entries(self) -> bool {
+        !matches!(self, Self::V1 | Self::V2)
     }
 }
 
@@ -61,6 +73,10 @@ pub struct Header {
     pub state_root: Digest,
     /// Only consensus sets and interprets it. Empty in version 1, whose encoding omits it.
     pub leader_state: Bytes,
+    /// The root of the block's [`crate::Entry`] values. Zero before version 3, whose encoding adds it.
+    pub entries_root: Digest,
+    /// The root of the block's [`crate::FeedHead`] values. Zero before version 3, like `entries_root`.
+    pub heads_root: Digest,
 }
 
 fn read_leader_state(reader: &mut Reader) -> Result<Bytes, DecodeError> {
@@ -74,6 +90,13 @@ fn read_leader_state(reader: &mut Reader) -> Result<Bytes, DecodeError> {
     Ok(Bytes::copy_from_slice(reader.read_slice(length)?))
 }
 
+fn read_feed_root(version: HeaderVersion, reader: &mut Reader) -> Result<Digest, DecodeError> {
+    match version.has_entries() {
+        true => reader.read(),
+        false => Ok(Digest::ZERO),
+    }
+}
+
 macro_rules! impl_header_codec {
     ($($field:ident),+) => {
         impl Encode for Header {
@@ -83,6 +106,10 @@ macro_rules! impl_header_codec {
                 if self.version != HeaderVersion::V1 {
                     (self.leader_state.len() as u16).encode(output);
                     output.extend_from_slice(&self.leader_state);
+                }
+                if self.version.has_entries() {
+                    self.entries_root.encode(output);
+                    self.heads_root.encode(output);
                 }
             }
         }
@@ -95,8 +122,10 @@ macro_rules! impl_header_codec {
                     $($field: reader.read()?,)+
                     leader_state: match version {
                         HeaderVersion::V1 => Bytes::new(),
-                        HeaderVersion::V2 => read_leader_state(reader)?,
+                        _ => read_leader_state(reader)?,
                     },
+                    entries_root: read_feed_root(version, reader)?,
+                    heads_root: read_feed_root(version, reader)?,
                 })
             }
         }
@@ -161,21 +190,31 @@ impl Header {
     }
 
     pub fn compute_summary(&self) -> HeaderSummary {
-        let mut encoding = Vec::with_capacity(self.size_bytes());
-        self.encode(&mut encoding);
+        let encoding_hash = self.hash_encoding();
         HeaderSummary {
             height: self.height,
             timestamp_ms: self.timestamp_ms,
             receipt_count: self.receipt_count,
-            header_hash: hash_parts(&[HEADER_TAG, &encoding]),
+            header_hash: match self.version.has_entries() {
+                true => compute_header_hash(&encoding_hash, &self.entries_root),
+                false => encoding_hash,
+            },
         }
+    }
+
+    pub(crate) fn hash_encoding(&self) -> Digest {
+        let mut encoding = Vec::with_capacity(self.size_bytes());
+        self.encode(&mut encoding);
+        hash_parts(&[HEADER_TAG, &encoding])
     }
 
     /// The size of the encoding.
     pub fn size_bytes(&self) -> usize {
+        let version_2_bytes = HEADER_BYTES + size_of::<u16>() + self.leader_state.len();
         match self.version {
             HeaderVersion::V1 => HEADER_BYTES,
-            HeaderVersion::V2 => HEADER_BYTES + size_of::<u16>() + self.leader_state.len(),
+            HeaderVersion::V2 => version_2_bytes,
+            HeaderVersion::V3 => version_2_bytes + FEED_ROOTS_BYTES,
         }
     }
 
@@ -183,6 +222,11 @@ impl Header {
     pub fn is_epoch_boundary(&self) -> bool {
         self.validator_set != self.next_validator_set
     }
+}
+
+/// Returns the `header_hash` of a version 3 header. Its form lets a summary authenticate entries.
+pub(crate) fn compute_header_hash(encoding_hash: &Digest, entries_root: &Digest) -> Digest {
+    hash_parts(&[OUTER_HEADER_TAG, &encoding_hash.0, &entries_root.0])
 }
 
 /// Returns the history tree's leaf hash for the block with `block_digest`.

@@ -9,6 +9,7 @@ use crate::{HeaderVersion, ProtocolVersion};
 /// must execute and verify as they did.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ProtocolRules {
+    /// Since header version 3, receipts have entries and feeds have heads.
     pub header_version: HeaderVersion,
     /// A leader proposes for a term of many views, and headers carry the leader state. Otherwise each
     /// view has its own leader.
@@ -104,6 +105,7 @@ impl ProtocolRules {
         ..Self::V3
     };
     const V5: Self = Self {
+        header_version: HeaderVersion::V3,
         has_large_blocks: true,
         has_fixed_lookahead: true,
         counts_window_references: true,

@@ -4,11 +4,11 @@ use saltmarsh_crypto::{Digest, Salt, hash_parts, merkle};
 
 use crate::{
     AccountId, AccountRestrictions, Decode, DecodeError, Encode, Height, ParticipantId, Reader,
-    impl_struct_codec,
+    Start, impl_struct_codec,
 };
 
 /// Largest encoded [`AccountRecord`], in bytes. Up to 54, its leaf hash needs one SHA-256 block.
-const MAX_ACCOUNT_RECORD_BYTES: usize = 33;
+const MAX_ACCOUNT_RECORD_BYTES: usize = 41;
 
 const STATE_TAG: &[u8; 8] = b"SM1:STAT";
 
@@ -29,9 +29,14 @@ pub struct AccountRecord {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct AccountExtension {
     pub restrictions: AccountRestrictions,
+    /// The balance has not changed since this cursor.
+    pub start: Start,
 }
 
-impl_struct_codec!(AccountExtension { restrictions });
+impl_struct_codec!(AccountExtension {
+    restrictions,
+    start
+});
 
 impl Encode for AccountRecord {
     #[inline]

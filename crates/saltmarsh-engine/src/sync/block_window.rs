@@ -26,7 +26,7 @@ pub(super) struct BlockWindow {
 fn get_size_bytes(blocks: &[Arc<ExecutedBlock>]) -> usize {
     blocks
         .iter()
-        .map(|block| HEADER_BYTES + block.payload.len())
+        .map(|block| HEADER_BYTES + block.get_body_bytes())
         .sum()
 }
 

@@ -1,8 +1,8 @@
 //! A snapshot chunk of consecutive accounts, which is a subtree of the accounts tree.
 //!
 //! The encoding is the root of each group of accounts, the owners as maximal (varint owner, varint
-//! length) runs, the balances, and since snapshot version 2 the restrictions. With the group roots,
-//! a proof hashes one group only.
+//! length) runs, the balances, and since snapshot version 2 the restrictions and the starts. With the
+//! group roots, a proof hashes one group only.
 
 use std::ops::Range;
 
@@ -11,10 +11,11 @@ use saltmarsh_crypto::generate_salts;
 use saltmarsh_crypto::merkle::{self, MerkleTree};
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    AccountExtension, AccountId, AccountRecord, DecodeError, Digest, Encode, MAX_PARTICIPANTS,
-    ParticipantId, Reader, hash_account_leaves,
+    AccountExtension, AccountId, AccountRecord, AccountValue, DecodeError, Digest, Encode,
+    MAX_PARTICIPANTS, ParticipantId, Reader, Start, hash_account_leaves,
 };
 
+use crate::feeds::{read_start, write_starts};
 use crate::registry::{Ownership, Registry};
 use crate::restrictions::RestrictionTable;
 
@@ -29,7 +30,9 @@ pub(super) struct AccountChunk {
     group_roots: Vec<Digest>,
     /// Numbers accounts from the start of the chunk.
     pub ownership: Ownership,
-    pub balances: Vec<u64>,
+    pub values: Vec<AccountValue>,
+    /// `None` in snapshot version 1.
+    first_start: Option<Start>,
     /// Covers at least the chunk, with the accounts' own numbers. `None` in snapshot version 1.
     pub restrictions: Option<RestrictionTable>,
 }
@@ -40,10 +43,11 @@ impl AccountChunk {
         chunk_index: usize,
         salt_seed: Digest,
         registry: &Registry,
-        balances: Vec<u64>,
+        values: Vec<AccountValue>,
+        first_start: Option<Start>,
     ) -> Self {
         let first_account = (chunk_index * CHUNK_ACCOUNTS) as u32;
-        let end = first_account + balances.len() as u32;
+        let end = first_account + values.len() as u32;
         let mut ownership = Ownership::default();
         let ranges = registry
             .ownership
@@ -58,7 +62,8 @@ impl AccountChunk {
             salt_seed,
             group_roots: Vec::new(),
             ownership,
-            balances,
+            values,
+            first_start,
             restrictions: registry.restrictions.clone(),
         };
         chunk.group_roots = chunk.compute_group_roots();
@@ -69,7 +74,7 @@ impl AccountChunk {
         chunk_index: usize,
         salt_seed: Digest,
         account_count: usize,
-        has_restrictions: bool,
+        first_start: Option<Start>,
         bytes: Bytes,
     ) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
@@ -96,30 +101,36 @@ impl AccountChunk {
         let (encoded_balances, _) = reader
             .read_slice(account_count * size_of::<u64>())?
             .as_chunks();
-        let balances = encoded_balances
-            .iter()
-            .copied()
-            .map(u64::from_be_bytes)
-            .collect();
+        let decode_value = |&bytes| AccountValue {
+            balance: u64::from_be_bytes(bytes),
+            start: Start::default(),
+        };
+        let mut values = Vec::from_iter(encoded_balances.iter().map(decode_value));
         let first_account = (chunk_index * CHUNK_ACCOUNTS) as u32;
         let accounts = first_account..first_account + account_count as u32;
-        let restrictions = has_restrictions
-            .then(|| RestrictionTable::decode_range(accounts, &mut reader))
+        let restrictions = first_start
+            .map(|_| RestrictionTable::decode_range(accounts, &mut reader))
             .transpose()?;
+        if let Some(first_start) = first_start {
+            for value in &mut values {
+                value.start = read_start(&mut reader, first_start)?;
+            }
+        }
         reader.finish()?;
         Ok(Self {
             first_account,
             salt_seed,
             group_roots,
             ownership,
-            balances,
+            values,
+            first_start,
             restrictions,
         })
     }
 
     /// The numbers of the chunk's accounts.
     pub fn accounts(&self) -> Range<u32> {
-        self.first_account..self.first_account + self.balances.len() as u32
+        self.first_account..self.first_account + self.values.len() as u32
     }
 
     /// Returns the root of the chunk's subtree according to the stored group roots.
@@ -133,7 +144,7 @@ impl AccountChunk {
     }
 
     fn compute_group_roots(&self) -> Vec<Digest> {
-        (0..self.balances.len().div_ceil(GROUP_ACCOUNTS))
+        (0..self.values.len().div_ceil(GROUP_ACCOUNTS))
             .map(|group_index| {
                 merkle::compute_root(&hash_account_leaves(&self.list_records(group_index)))
             })
@@ -142,7 +153,7 @@ impl AccountChunk {
 
     fn list_records(&self, group_index: usize) -> Vec<AccountRecord> {
         let start = (group_index * GROUP_ACCOUNTS) as u32;
-        let end = (start + GROUP_ACCOUNTS as u32).min(self.balances.len() as u32);
+        let end = (start + GROUP_ACCOUNTS as u32).min(self.values.len() as u32);
         let mut ranges = self.ownership.get_ranges_from(AccountId(start));
         (start..end)
             .zip(generate_salts(self.salt_seed, self.first_account + start))
@@ -151,13 +162,15 @@ impl AccountChunk {
                     ranges = &ranges[1..];
                 }
                 let account = AccountId(self.first_account + index);
+                let AccountValue { balance, start } = self.values[index as usize];
                 AccountRecord {
                     account,
                     owner: ranges[0].owner,
-                    balance: self.balances[index as usize],
+                    balance,
                     salt,
                     extension: self.restrictions.as_ref().map(|table| AccountExtension {
                         restrictions: table.get_restrictions(account),
+                        start: start.max(self.first_start.unwrap_or_default()),
                     }),
                 }
             })
@@ -182,14 +195,19 @@ impl Encode for AccountChunk {
             write_varint(output, range.owner.0.into());
             write_varint(output, range.account_count.into());
         }
-        let mut restrictions = Vec::new();
-        if let Some(table) = &self.restrictions {
-            table.encode_range(self.accounts(), &mut restrictions);
+        let mut extension = Vec::new();
+        if let (Some(table), Some(first_start)) = (&self.restrictions, self.first_start) {
+            table.encode_range(self.accounts(), &mut extension);
+            write_starts(
+                &mut extension,
+                first_start,
+                self.values.iter().map(|value| value.start),
+            );
         }
-        output.reserve_exact(size_of_val(self.balances.as_slice()) + restrictions.len());
-        self.balances
+        output.reserve_exact(self.values.len() * size_of::<u64>() + extension.len());
+        self.values
             .iter()
-            .for_each(|balance| balance.encode(output));
-        output.extend(restrictions);
+            .for_each(|value| value.balance.encode(output));
+        output.extend(extension);
     }
 }

@@ -1,14 +1,15 @@
 //! Computes a checkpoint's state root and snapshot, outside the thread that owns the ledger.
 
+use std::convert::identity;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::codec::write_list;
-use saltmarsh_types::{Digest, Encode, Height};
+use saltmarsh_types::{AccountValue, Digest, Encode, Height, Start};
 
 use super::account_chunk::{AccountChunk, CHUNK_ACCOUNTS};
-use super::manifest::{Metadata, SnapshotManifest, SnapshotVersion};
+use super::manifest::{Metadata, SnapshotManifest};
 use crate::balances::{Balances, Overlay};
 use crate::state::BlockState;
 
@@ -16,7 +17,7 @@ const METADATA_CHUNK_BYTES: usize = 1 << 20;
 
 /// References to the state after a checkpoint block, which is not necessarily final.
 ///
-/// Until it starts or is dropped, a job retains up to 128 KB for each block finalized later.
+/// Until it starts or is dropped, a job retains up to 192 KB for each block finalized later.
 pub struct CheckpointJob {
     state: Arc<BlockState>,
     balances: Balances,
@@ -52,19 +53,23 @@ impl CheckpointJob {
             balances,
             overlays,
         } = self;
-        let copied_balances =
-            balances.copy_balances(&overlays, state.registry.ownership.account_count());
-        drop((balances, overlays));
-
-        let account_count = copied_balances.len();
-        let (account_chunk_roots, mut chunks) = encode_account_chunks(&state, copied_balances);
+        let account_count = state.registry.ownership.account_count();
+        let first_start = state.feeds.as_ref().map(|feeds| feeds.first_start);
+        let (account_chunk_roots, mut chunks) = if first_start.is_some() {
+            let values = balances.copy_values(&overlays, account_count, identity);
+            drop((balances, overlays));
+            encode_account_chunks(&state, values, identity)
+        } else {
+            // Without the starts, the copy takes half the memory.
+            let values = balances.copy_values(&overlays, account_count, |value| value.balance);
+            drop((balances, overlays));
+            let start = Start::default();
+            encode_account_chunks(&state, values, |balance| AccountValue { balance, start })
+        };
         let metadata_chunks = encode_metadata_chunks(&state);
         let manifest = SnapshotManifest {
             metadata: Metadata {
-                version: match state.registry.restrictions {
-                    None => SnapshotVersion::V1,
-                    Some(_) => SnapshotVersion::V2,
-                },
+                first_start,
                 header: state.header.clone(),
                 history: state.history.clone(),
                 validator_set: state.validator_set.clone(),
@@ -75,7 +80,7 @@ impl CheckpointJob {
                     .map(|chunk| hash_bytes(chunk))
                     .collect(),
             },
-            account_count,
+            account_count: account_count as usize,
             account_chunk_roots,
         };
         chunks.extend(metadata_chunks);
@@ -93,7 +98,11 @@ impl CheckpointJob {
 ///
 /// `balances` shrinks as the encoding grows, so the two take the memory of one. Each is a single
 /// allocation, which the allocator returns to the system, unlike the many of one chunk each.
-fn encode_account_chunks(state: &BlockState, mut balances: Vec<u64>) -> (Vec<Digest>, Vec<Bytes>) {
+fn encode_account_chunks<T>(
+    state: &BlockState,
+    mut balances: Vec<T>,
+    build_value: impl Fn(T) -> AccountValue,
+) -> (Vec<Digest>, Vec<Bytes>) {
     let chunk_count = balances.len().div_ceil(CHUNK_ACCOUNTS);
     let mut output = Vec::with_capacity(size_of_val(balances.as_slice()) / 16 * 17);
     let mut chunks = Vec::with_capacity(chunk_count);
@@ -104,7 +113,8 @@ fn encode_account_chunks(state: &BlockState, mut balances: Vec<u64>) -> (Vec<Dig
             chunk_index,
             state.salt_seed,
             &state.registry,
-            chunk_balances,
+            chunk_balances.into_iter().map(&build_value).collect(),
+            state.feeds.as_ref().map(|feeds| feeds.first_start),
         );
         let start = output.len();
         chunk.encode(&mut output);
@@ -117,11 +127,14 @@ fn encode_account_chunks(state: &BlockState, mut balances: Vec<u64>) -> (Vec<Dig
         .unzip()
 }
 
-/// Encodes the registry, the deduplication window and the reference logs. It omits trailing
+/// Encodes the registry, the feeds' starts, the deduplication window and the reference logs. It omits trailing
 /// sections that are empty, which keeps the state roots of protocol versions 1 and 2.
 fn encode_metadata_chunks(state: &BlockState) -> Vec<Bytes> {
     let mut output = state.registry.authority.authority().to_bytes();
     write_list(&mut output, &state.registry.participants);
+    if let Some(feeds) = &state.feeds {
+        feeds.encode_starts(&mut output);
+    }
     state.window.encode(state.header.height, &mut output);
     let has_extension = state.registry.has_extension();
     if has_extension || !state.reference_logs.is_empty() {
@@ -137,7 +150,7 @@ fn encode_metadata_chunks(state: &BlockState) -> Vec<Bytes> {
         .collect()
 }
 
-/// A complete snapshot in memory, about 8 bytes per account. Drop it once it is stored.
+/// A complete snapshot in memory, 8 to 14 bytes per account. Drop it once it is stored.
 #[derive(Clone)]
 pub struct Checkpoint {
     block_digest: Digest,

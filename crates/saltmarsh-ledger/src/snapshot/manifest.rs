@@ -6,7 +6,7 @@ use saltmarsh_crypto::{hash_bytes, hash_parts};
 use saltmarsh_types::codec::{write_list, write_varint};
 use saltmarsh_types::{
     AccountId, AccountRecord, Decode, DecodeError, Digest, Encode, Header, Height, MAX_ACCOUNTS,
-    Reader, StateSummary, ValidatorSet, define_format_version, hash_account_leaves,
+    Reader, Start, StateSummary, ValidatorSet, define_format_version, hash_account_leaves,
 };
 
 use super::account_chunk::{AccountChunk, CHUNK_ACCOUNTS};
@@ -17,7 +17,7 @@ const METADATA_TAG: &[u8; 8] = b"SM1:META";
 const MAX_METADATA_CHUNKS: usize = 1 << 16;
 
 define_format_version! {
-    pub(super) SnapshotVersion("snapshot version") {
+    SnapshotVersion("snapshot version") {
         V1 = 1,
         /// The checkpoint block executed under protocol version 5 or later.
         V2 = 2,
@@ -27,7 +27,8 @@ define_format_version! {
 /// The preimage of [`StateSummary::metadata_digest`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Metadata {
-    pub version: SnapshotVersion,
+    /// The first cursor of protocol version 5. Only snapshot version 2 has it.
+    pub first_start: Option<Start>,
     pub header: Header,
     pub history: Frontier,
     pub validator_set: ValidatorSet,
@@ -43,7 +44,13 @@ fn read_digests(reader: &mut Reader, digest_count: usize) -> Result<Vec<Digest>,
 
 impl Encode for Metadata {
     fn encode(&self, output: &mut Vec<u8>) {
-        self.version.encode(output);
+        match self.first_start {
+            None => SnapshotVersion::V1.encode(output),
+            Some(first_start) => {
+                SnapshotVersion::V2.encode(output);
+                first_start.encode(output);
+            }
+        }
         self.header.encode(output);
         self.history
             .peaks()
@@ -58,11 +65,14 @@ impl Encode for Metadata {
 
 impl Decode for Metadata {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let version = reader.read()?;
+        let first_start = match reader.read()? {
+            SnapshotVersion::V1 => None,
+            SnapshotVersion::V2 => Some(reader.read()?),
+        };
         let header: Header = reader.read()?;
         let peaks = read_digests(reader, header.height.0.count_ones() as usize)?;
         Ok(Self {
-            version,
+            first_start,
             history: Frontier::from_peaks(header.height.0, peaks)
                 .expect("one peak was read per set bit of the height"),
             header,
@@ -111,7 +121,7 @@ impl SnapshotManifest {
     }
 
     pub(super) fn has_restrictions(&self) -> bool {
-        self.metadata.version != SnapshotVersion::V1
+        self.metadata.first_start.is_some()
     }
 
     pub fn chunk_count(&self) -> usize {
@@ -180,12 +190,11 @@ impl SnapshotManifest {
         bytes: Bytes,
     ) -> Result<AccountChunk, SnapshotError> {
         let account_count = CHUNK_ACCOUNTS.min(self.account_count - chunk_index * CHUNK_ACCOUNTS);
-        let (salt_seed, has_restrictions) = (self.metadata.salt_seed, self.has_restrictions());
         let chunk = AccountChunk::decode(
             chunk_index,
-            salt_seed,
+            self.metadata.salt_seed,
             account_count,
-            has_restrictions,
+            self.metadata.first_start,
             bytes,
         )?;
         if chunk.compute_root() != self.account_chunk_roots[chunk_index] {

@@ -11,5 +11,6 @@ mod restore;
 pub use checkpoint::{Checkpoint, CheckpointJob};
 pub use manifest::{AccountPath, SnapshotManifest};
 
-/// Upper bound of a chunk's size. A full chunk has 1 MiB, or 1.75 MiB with alternating owners and restrictions.
-pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 2 << 20;
+/// Upper bound of a chunk's size. A full chunk has 1 MiB, or less than 3 MiB with alternating owners,
+/// restrictions and starts.
+pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 3 << 20;

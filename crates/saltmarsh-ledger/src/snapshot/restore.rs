@@ -7,6 +7,7 @@ use saltmarsh_types::{DecodeError, Genesis, MAX_PARTICIPANTS, Reader};
 
 use super::manifest::Metadata;
 use crate::deduplication::DeduplicationWindow;
+use crate::feeds::Feeds;
 use crate::references::ReferenceLogs;
 use crate::registry::{Ownership, Registry};
 use crate::restrictions::RestrictionTable;
@@ -49,7 +50,7 @@ impl Ledger {
                         table.set_restrictions(account, value);
                     }
                 }
-                balances.extend(chunk.balances);
+                balances.extend(chunk.values);
             } else {
                 metadata_bytes.extend_from_slice(&bytes);
             }
@@ -72,6 +73,7 @@ fn decode_state(
         validator_set,
         supply,
         salt_seed,
+        first_start,
         ..
     } = manifest.metadata.clone();
     let mut reader = Reader::new(metadata_bytes);
@@ -80,12 +82,23 @@ fn decode_state(
         reader.read_list("participant count", MAX_PARTICIPANTS)?,
         ownership,
     );
+    let participant_count = registry.participants.len();
+    let mut feeds = first_start
+        .map(|first_start| Feeds::decode(first_start, participant_count, &mut reader))
+        .transpose()?;
     let window = DeduplicationWindow::decode(header.height, &mut reader)?;
     let reference_logs = ReferenceLogs::decode(&mut reader, validator_set.rules())?;
     if reader.remaining() > 0 {
         registry.decode_extension(&mut reader)?;
     }
     reader.finish()?;
+    if let Some(feeds) = &mut feeds {
+        feeds.record_heads(
+            header.height,
+            reference_logs.summaries().clone(),
+            &salt_seed,
+        );
+    }
     let digest = header.compute_digest();
     let latest_checkpoint = Arc::new(CheckpointRoot {
         block_digest: digest,
@@ -102,6 +115,7 @@ fn decode_state(
         supply,
         salt_seed,
         reference_logs,
+        feeds,
         receipts_trees: Vec::new(),
         window,
         latest_checkpoint,

@@ -119,6 +119,7 @@ fn registers_participants_and_opens_accounts() {
     assert_outcomes(&mut fixture, cases);
     let state = fixture.ledger.get_reader().get_state();
     let expected = AccountState {
+        start: None,
         restrictions: Default::default(),
         owner: ParticipantId(2),
         balance: 7,

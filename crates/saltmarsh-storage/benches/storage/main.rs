@@ -117,6 +117,7 @@ fn build_child(
         ..parent.header.clone()
     };
     ExecutedBlock {
+        entry_values: Default::default(),
         digest: header.compute_digest(),
         header,
         payload,

@@ -19,7 +19,7 @@ pub(super) struct Cache {
 
 fn estimate_memory(block: &ExecutedBlock) -> usize {
     size_of::<ExecutedBlock>()
-        + block.payload.len()
+        + block.get_body_bytes()
         + block.batches.len() * BATCH_OVERHEAD_BYTES
         + block.outcomes.len() * size_of::<Transfer>()
 }

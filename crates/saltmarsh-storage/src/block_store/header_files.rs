@@ -1,7 +1,7 @@
 //! The headers by height.
 //!
-//! One slot file has the fields of fixed size, and another the leader state of each version 2
-//! header. A state that exceeds its slot is appended to an overflow file, to which the slot points.
+//! One slot file has the fields of fixed size, and another the leader state since version 2,
+//! and a third the two roots of version 3. A state that exceeds its slot is appended to an overflow file, to which the slot points.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltmarsh_types::{
-    Decode, Encode, HEADER_BYTES, Header, HeaderVersion, Reader, impl_struct_codec,
+    Decode, Encode, FEED_ROOTS_BYTES, HEADER_BYTES, Header, HeaderVersion, Reader,
+    impl_struct_codec,
 };
 
 use super::MUTABLE_DIRECTORY;
@@ -43,6 +44,7 @@ fn get_overflow_path(height: u64) -> String {
 pub(super) struct HeaderFiles {
     fixed_fields: SlotFile,
     states: SlotFile,
+    feed_roots: SlotFile,
     file_system: Arc<dyn FileSystem>,
     /// The overflow files that have unsynced writes, by path.
     unsynced_overflow: Mutex<BTreeMap<String, Box<dyn File>>>,
@@ -57,6 +59,12 @@ impl HeaderFiles {
         Ok(Self {
             fixed_fields: SlotFile::open(directory, PATH, b"SM1:HDRS", HEADER_BYTES)?,
             states: SlotFile::open(directory, "blocks/leader-states", b"SM2:LEAD", slot_bytes)?,
+            feed_roots: SlotFile::open(
+                directory,
+                "blocks/feed-roots",
+                b"SM5:ROOT",
+                FEED_ROOTS_BYTES,
+            )?,
             file_system: file_system.clone(),
             unsynced_overflow: Mutex::default(),
             overlay: file_system.is_read_only().then(Mutex::default),
@@ -64,7 +72,7 @@ impl HeaderFiles {
     }
 
     pub fn list_slot_files(&self) -> impl Iterator<Item = &SlotFile> {
-        [&self.fixed_fields, &self.states].into_iter()
+        [&self.fixed_fields, &self.states, &self.feed_roots].into_iter()
     }
 
     pub fn is_empty(&self) -> Result<bool> {
@@ -81,12 +89,19 @@ impl HeaderFiles {
             return Ok(None);
         };
         let mut encoding = fixed.to_vec();
-        if reject_newer_format(PATH, fixed[0].try_into())? != Ok(HeaderVersion::V1) {
+        let version = reject_newer_format(PATH, fixed[0].try_into())?;
+        if version != Ok(HeaderVersion::V1) {
             let Some(slot) = self.states.read_slot::<StateSlot>(height)? else {
                 return Ok(None);
             };
             slot.length.encode(&mut encoding);
             encoding.extend(self.read_state(height, &slot)?.unwrap_or_default());
+        }
+        if version.is_ok_and(HeaderVersion::has_entries) {
+            let roots = self
+                .feed_roots
+                .read_slot::<[u8; FEED_ROOTS_BYTES]>(height)?;
+            encoding.extend(roots.iter().flatten());
         }
         Ok(Header::from_bytes(encoding).ok())
     }
@@ -136,9 +151,14 @@ impl HeaderFiles {
             return Ok(());
         }
         let (mut fixed_fields, mut states) = (BTreeMap::new(), BTreeMap::new());
-        let mut previous = None;
+        let (mut feed_roots, mut previous) = (BTreeMap::new(), None);
         for (&height, header) in headers {
-            let fixed = header.to_bytes().first_chunk::<HEADER_BYTES>().copied();
+            let encoding = header.to_bytes();
+            if header.version.has_entries() {
+                let roots = encoding.last_chunk::<FEED_ROOTS_BYTES>().copied();
+                feed_roots.insert(height, roots.expect("version 3 ends with the roots"));
+            }
+            let fixed = encoding.first_chunk::<HEADER_BYTES>().copied();
             fixed_fields.insert(
                 height,
                 fixed.expect("every version starts with these fields"),
@@ -154,6 +174,7 @@ impl HeaderFiles {
             }
         }
         self.states.write_slots(&states)?;
+        self.feed_roots.write_slots(&feed_roots)?;
         self.fixed_fields.write_slots(&fixed_fields)
     }
 
@@ -187,6 +208,11 @@ impl HeaderFiles {
         while let Some((_, file)) = self.unsynced_overflow.lock().pop_first() {
             file.sync()?;
         }
-        self.list_slot_files().try_for_each(SlotFile::sync)
+        // That file is empty before protocol version 5.
+        if self.feed_roots.get_slot_count()? > 0 {
+            self.feed_roots.sync()?;
+        }
+        self.fixed_fields.sync()?;
+        self.states.sync()
     }
 }

@@ -124,7 +124,7 @@ impl Layer {
     }
 
     fn add_payload(&mut self, block: &Arc<ExecutedBlock>) {
-        self.size_bytes += block.payload.len();
+        self.size_bytes += block.get_body_bytes();
         self.blocks.insert(block.header.height.0, block.clone());
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, impl_struct_codec, write_outcomes};
+use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, impl_struct_codec};
 
 use super::BlockStoreConfig;
 use crate::envelope::{CHECKSUM_BYTES, DataDirectory, ENVELOPE_BYTES, Tag, compute_checksum};
@@ -274,21 +274,21 @@ fn encode_record(directory: &DataDirectory, block: &ExecutedBlock) -> (RecordSum
         .iter()
         .map(|batch| batch.key().id.timestamp_ms());
     let header = block.header.to_bytes();
-    let mut outcomes = Vec::new();
-    write_outcomes(&mut outcomes, &block.outcomes);
+    let mut results = Vec::new();
+    block.encode_results(&mut results);
     let summary = RecordSummary {
         height: block.header.height.0,
         batch_count: block.batches.len() as u32,
-        block_bytes: (header.len() + block.payload.len() + outcomes.len()) as u32,
+        block_bytes: (header.len() + block.payload.len() + results.len()) as u32,
         min_batch_time_ms: batch_times_ms.clone().min().unwrap_or(0),
         max_batch_time_ms: batch_times_ms.max().unwrap_or(0),
         fingerprints_checksum: compute_checksum(&[&fingerprints]),
-        block_checksum: compute_checksum(&[&header, &block.payload, &outcomes]),
+        block_checksum: compute_checksum(&[&header, &block.payload, &results]),
     };
     let leading_part = [summary.encode_prefix(directory), fingerprints, header].concat();
     (
         summary,
-        [leading_part.into(), block.payload.clone(), outcomes.into()],
+        [leading_part.into(), block.payload.clone(), results.into()],
     )
 }
 

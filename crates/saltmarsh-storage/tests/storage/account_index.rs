@@ -73,6 +73,7 @@ pub fn generate_chain(
             ..header
         };
         blocks.push(Arc::new(ExecutedBlock {
+            entry_values: Default::default(),
             digest: header.compute_digest(),
             header: header.clone(),
             payload,

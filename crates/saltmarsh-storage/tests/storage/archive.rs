@@ -101,6 +101,7 @@ fn build_child_block(
         ..parent.clone()
     };
     Arc::new(ExecutedBlock {
+        entry_values: Default::default(),
         digest: header.compute_digest(),
         header,
         payload,

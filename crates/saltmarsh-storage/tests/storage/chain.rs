@@ -126,6 +126,7 @@ impl Chain {
         };
         let outcomes = vec![Outcome::Settled; batches.len()];
         self.blocks.push(Arc::new(ExecutedBlock {
+            entry_values: Default::default(),
             digest: header.compute_digest(),
             header,
             payload,

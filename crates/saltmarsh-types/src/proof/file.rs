@@ -3,9 +3,9 @@
 use saltmarsh_crypto::{SALT_BYTES, Scheme};
 
 use crate::{
-    Claims, Decode, DecodeError, Encode, Evidence, Finalization, HEADER_BYTES, MAX_BLOCK_TRANSFERS,
-    MAX_RECEIPT_BYTES, MAX_TRANSFER_OPTIONS_BYTES, MAX_TRANSFERS, ProtocolVersion, Reader,
-    define_format_version, get_max_leader_state_bytes, get_quorum,
+    Claims, Decode, DecodeError, Encode, Evidence, FEED_ROOTS_BYTES, Finalization, HEADER_BYTES,
+    MAX_BLOCK_TRANSFERS, MAX_RECEIPT_BYTES, MAX_TRANSFER_OPTIONS_BYTES, MAX_TRANSFERS,
+    ProtocolVersion, Reader, define_format_version, get_max_leader_state_bytes, get_quorum,
 };
 
 /// Largest proof file, in bytes.
@@ -31,9 +31,12 @@ pub fn get_max_proof_bytes(
     const HISTORY_DEPTH: usize = 40;
     /// The version, scheme, certified height, position, two kinds, one flag and four list lengths.
     const FRAMING_BYTES: usize = 1 + 1 + 8 + 2 + 2 + 1 + 4;
-    let (max_receipt_count, options_bytes) = match version < ProtocolVersion::V5 {
+    let (max_receipt_count, extension_bytes) = match version < ProtocolVersion::V5 {
         true => (MAX_TRANSFERS, 0),
-        false => (MAX_BLOCK_TRANSFERS, MAX_TRANSFER_OPTIONS_BYTES),
+        false => (
+            MAX_BLOCK_TRANSFERS,
+            MAX_TRANSFER_OPTIONS_BYTES + FEED_ROOTS_BYTES,
+        ),
     };
     let receipts_depth = max_receipt_count.next_power_of_two().ilog2() as usize;
     let bitmap_bytes = validator_count.div_ceil(8) + 1;
@@ -45,7 +48,7 @@ pub fn get_max_proof_bytes(
         + VOTE_BYTES
         + HEADER_SUMMARY_BYTES
         + MAX_RECEIPT_BYTES
-        + options_bytes
+        + extension_bytes
         + SALT_BYTES
         + 32 * (HISTORY_DEPTH + receipts_depth)
         + bitmap_bytes

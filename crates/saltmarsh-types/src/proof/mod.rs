@@ -8,7 +8,7 @@ mod builder;
 mod claims;
 mod error;
 mod file;
-mod multiproof;
+pub(crate) mod multiproof;
 mod transition;
 mod verified;
 mod verify;

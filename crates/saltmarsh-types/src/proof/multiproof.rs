@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use saltmarsh_crypto::{Digest, merkle};
 
 /// The `(level, index)` of a node. Level 0 holds the leaves.
-pub(super) type NodeId = (u32, u64);
+pub(crate) type NodeId = (u32, u64);
 
 /// Reduces `nodes`, which are `(index, leaf)` pairs, to the root.
 ///
@@ -47,7 +47,7 @@ fn reduce_leaves<T: Copy>(
 
 /// Returns the root that `leaves` and exactly all of `siblings` determine, or `None` if they do
 /// not fit a tree of `leaf_count` leaves. Calls `on_left_child` for every left child that it hashes.
-pub(super) fn compute_root(
+pub(crate) fn compute_root(
     leaves: Vec<(u64, Digest)>,
     leaf_count: u64,
     siblings: &[Digest],

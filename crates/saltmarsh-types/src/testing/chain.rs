@@ -1,14 +1,38 @@
 //! A chain of well-formed blocks whose outcomes and state the test chooses. Nothing is executed.
 
+use std::collections::BTreeMap;
+
 use saltmarsh_crypto::merkle::{self, Frontier, MerkleTree};
 use saltmarsh_crypto::{Digest, hash_bytes};
 
 use super::certify_header;
 use crate::{
-    Batch, ClaimsBuilder, Epoch, ExecutedBlock, Finalization, Genesis, Header, Height, Outcome,
-    PinnedCheckpoint, Proof, StateSummary, Transition, TransitionChain, ValidatorChange,
-    ValidatorSet, encode_payload, hash_history_leaf, hash_receipts,
+    AccountId, AccountValue, Batch, ClaimsBuilder, Entry, EntryState, EntryValues, Epoch,
+    ExecutedBlock, Finalization, Genesis, Header, Height, Outcome, ParticipantId, PinnedCheckpoint,
+    Proof, SaltedTree, Start, StateSummary, Transition, TransitionChain, ValidatorChange,
+    ValidatorSet, derive_entries, encode_payload, hash_history_leaf, hash_receipts,
 };
+
+#[derive(Default)]
+struct UnusedState {
+    accounts: BTreeMap<AccountId, AccountValue>,
+    feed_starts: BTreeMap<ParticipantId, Start>,
+}
+
+impl EntryState for UnusedState {
+    fn find_account(
+        &mut self,
+        account: AccountId,
+        _: usize,
+        _: usize,
+    ) -> Option<(ParticipantId, &mut AccountValue)> {
+        Some((ParticipantId(0), self.accounts.entry(account).or_default()))
+    }
+
+    fn find_feed_start(&mut self, participant: ParticipantId) -> Option<&mut Start> {
+        Some(self.feed_starts.entry(participant).or_default())
+    }
+}
 
 #[derive(Debug, Clone)]
 pub struct TestChain {
@@ -98,8 +122,15 @@ impl TestChain {
             header.checkpoint_height = summary.checkpoint_height;
             header.state_root = summary.compute_root();
         }
+        let mut entry_values = EntryValues::default();
+        if header.version.has_entries() {
+            let entries = self.derive_next_entries(&batches, &outcomes);
+            entry_values = EntryValues::new(header.height, &entries, &parent_digest);
+            header.entries_root = SaltedTree::new(entries, parent_digest).root();
+        }
         edit_header(&mut header);
         self.blocks.push(ExecutedBlock {
+            entry_values,
             digest: header.compute_digest(),
             header,
             payload,
@@ -107,6 +138,13 @@ impl TestChain {
             outcomes,
         });
         self.last_block()
+    }
+
+    /// Returns well-formed entries, as if participant 0 owned every account and none had been used.
+    fn derive_next_entries(&self, batches: &[Batch], outcomes: &[Outcome]) -> Vec<Entry> {
+        let height = self.last_block().header.height.next();
+        derive_entries(height, batches, outcomes, &mut UnusedState::default())
+            .expect("each receipt has an outcome")
     }
 
     /// Appends the block that contains `change` and ends the epoch.

@@ -41,6 +41,7 @@ impl HeaderSummary {
 
 #[derive(Clone)]
 pub struct Header {
+    version: u8,
     pub epoch: u64,
     pub height: u64,
     pub view: u64,
@@ -63,8 +64,13 @@ pub struct Header {
 impl Header {
     pub fn decode(reader: &mut Reader) -> Result<Self> {
         let start = reader.remaining;
-        let version = reader.read_version()?;
+        let version = reader.read_u8()?;
+        ensure!(
+            matches!(version, 1..=3),
+            "version {version} is not from 1 to 3"
+        );
         Ok(Self {
+            version,
             epoch: reader.read_u64()?,
             height: reader.read_u64()?,
             view: reader.read_u64()?,
@@ -82,7 +88,7 @@ impl Header {
             checkpoint_height: reader.read_u64()?,
             state_root: reader.read_array()?,
             header_hash: {
-                if version == 2 {
+                if version >= 2 {
                     let length = u16::from_be_bytes(reader.read_array()?);
                     ensure!(
                         length <= MAX_LEADER_STATE_BYTES,
@@ -90,7 +96,12 @@ impl Header {
                     );
                     reader.read_slice(length.into())?;
                 }
-                hash_parts(&[b"SM1:HEAD", reader.get_consumed_bytes(start)])
+                let feed_roots = reader.read_slice(if version == 3 { 64 } else { 0 })?;
+                let encoding_hash = hash_parts(&[b"SM1:HEAD", reader.get_consumed_bytes(start)]);
+                match feed_roots.get(..32) {
+                    Some(entries_root) => hash_parts(&[b"SM5:HEAD", &encoding_hash, entries_root]),
+                    None => encoding_hash,
+                }
             },
         })
     }
@@ -122,6 +133,7 @@ pub struct Block {
 
 impl Block {
     /// Decodes `Header || payload || Outcomes`, with one run-length encoding for the whole block.
+    /// It skips the entry values that follow since header version 3.
     pub fn decode(reader: &mut Reader) -> Result<Self> {
         let header = Header::decode(reader)?;
         let (height, receipt_count) = (header.height, header.receipt_count);
@@ -137,6 +149,10 @@ impl Block {
             "receipt_count {receipt_count} of block {height} exceeds {MAX_RECEIPT_COUNT}"
         );
         let mut block_outcomes = decode_outcomes(reader, receipt_count as usize)?.into_iter();
+        if header.version == 3 && receipt_count > 0 {
+            let entry_values_bytes = reader.read_varint(1 << 22)?;
+            reader.read_slice(entry_values_bytes as usize)?;
+        }
         let (mut batches, mut receipts, mut payload_receipt_count) =
             (Vec::new(), Accumulator::default(), 0);
         while !payload.remaining.is_empty() {

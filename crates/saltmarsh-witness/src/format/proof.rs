@@ -33,7 +33,7 @@ pub struct VerifiedClaims {
 }
 
 /// What protocol version 5 adds to [`compute_max_proof_bytes`].
-pub const VERSION_5_PROOF_BYTES: usize = 152;
+pub const VERSION_5_PROOF_BYTES: usize = 216;
 
 /// Returns the documented size bound for a proof of one transfer or block.
 pub fn compute_max_proof_bytes(validator_count: usize) -> usize {
@@ -219,7 +219,7 @@ fn read_balance_claims(
             balance: reader.read_u64()?,
         };
         let _salt = reader.read_slice(16)?;
-        let _restrictions = reader.read_slice(has_restrictions.into())?;
+        let _restrictions_and_start = reader.read_slice(if has_restrictions { 9 } else { 0 })?;
         leaves.push((
             state.account.into(),
             hash_leaf(reader.get_consumed_bytes(start)),

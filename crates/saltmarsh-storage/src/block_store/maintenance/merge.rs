@@ -126,7 +126,7 @@ impl BlockStore {
             for height in range {
                 let block = source.get_uncached_block(Height(height))?.into_option();
                 let is_damaged = block.is_none();
-                size_bytes += block.as_ref().map_or(0, |block| block.payload.len());
+                size_bytes += block.as_ref().map_or(0, |block| block.get_body_bytes());
                 blocks.extend(block);
                 if is_damaged || size_bytes >= MAX_STEP_BYTES || blocks.len() >= MAX_STEP_BLOCKS {
                     self.backfill_blocks(&std::mem::take(&mut blocks))?;

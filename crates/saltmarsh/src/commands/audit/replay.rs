@@ -12,7 +12,7 @@ use std::{iter, mem, thread};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotManifest};
+use saltmarsh_ledger::{Checkpoint, FinalizedMetadata, Ledger, SnapshotManifest};
 use saltmarsh_storage::{PinnedSnapshot, StorageError};
 use saltmarsh_types::{Decode, Digest, ExecutedBlock, Genesis, Height};
 
@@ -196,11 +196,11 @@ impl Replay<'_, '_> {
                     Err(error) => (ReplayResult::Failed(error), None),
                     Ok(()) => {
                         self.queue_checkpoints(&mut ledger)?;
-                        let next_validator_set = ledger.get_validator_set().clone();
+                        let child = FinalizedMetadata::clone(&ledger.get_reader().get_state());
                         (
                             ReplayResult::Executed {
                                 parent,
-                                next_validator_set,
+                                child,
                                 uses_batch_verifier: self.uses_batch_verifier,
                             },
                             Some(ledger),

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltmarsh_ledger::{Checkpoint, CheckpointJob, FinalizedState, InvalidBlock};
+use saltmarsh_ledger::{
+    Checkpoint, CheckpointJob, FinalizedMetadata, FinalizedState, InvalidBlock,
+};
 use saltmarsh_storage::PinnedSnapshot;
-use saltmarsh_types::{Digest, ExecutedBlock, Genesis, Height, ValidatorSet};
+use saltmarsh_types::{Digest, ExecutedBlock, Genesis, Height};
 
 use super::replay::{build_snapshot_finding, find_snapshot_error};
 use super::report::{Finding, FindingKind, Report, Totals};
@@ -18,7 +20,7 @@ pub enum ReplayResult {
     Failed(InvalidBlock),
     Executed {
         parent: Arc<FinalizedState>,
-        next_validator_set: ValidatorSet,
+        child: FinalizedMetadata,
         uses_batch_verifier: bool,
     },
 }
@@ -92,9 +94,9 @@ fn check_block(block: &ExecutedBlock, replay: ReplayResult, results: &Mutex<Resu
         ReplayResult::Failed(error) => Some(Err(error)),
         ReplayResult::Executed {
             parent,
-            next_validator_set,
+            child,
             uses_batch_verifier,
-        } => Some(parent.verify_child(block, &next_validator_set, uses_batch_verifier)),
+        } => Some(parent.verify_child(block, &child, uses_batch_verifier)),
     };
     // Validity implies integrity. Only a block that is intact can show a fault of the validators.
     let integrity = match validity {

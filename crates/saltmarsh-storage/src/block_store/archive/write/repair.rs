@@ -196,7 +196,7 @@ impl Upload {
             let (mut blocks, mut size_bytes) = (Vec::new(), 0);
             for height in gap.clone() {
                 let block = convert_to_lookup(self.read_block(height))?.into_option();
-                size_bytes += block.as_ref().map_or(0, |block| block.payload.len());
+                size_bytes += block.as_ref().map_or(0, |block| block.get_body_bytes());
                 let is_last = block.is_none() || height + 1 == gap.end;
                 blocks.extend(block);
                 if is_last || size_bytes >= MIN_BLOCKS_OBJECT_BYTES {
