@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    AccountId, AccountValue, Batch, DecodeError, Digest, Entry, EntryState, FeedHead, Height,
-    ItemClaims, MAX_BLOCK_HEADS, Outcome, ParticipantId, Reader, SaltedTree, Start, derive_entries,
+    AccountId, AccountValue, Batch, DecodeError, Digest, Entry, EntryState, FeedHead, HeadClaim,
+    Height, MAX_BLOCK_HEADS, Outcome, ParticipantId, Reader, SaltedTree, Start, derive_entries,
     derive_head_salt_key,
 };
 
@@ -66,12 +66,14 @@ impl BlockHeads {
     }
 
     /// Returns the claim of the head of `participant`, if this block has it.
-    pub fn build_claims(&self, participant: ParticipantId) -> Option<ItemClaims<FeedHead>> {
+    pub fn build_claim(&self, participant: ParticipantId) -> Option<HeadClaim> {
         let index = get_feed_index(participant);
-        let is_included = self.feed_indexes.contains(&index);
-        is_included.then(|| {
-            self.get_tree()
-                .build_claims(&[(index - self.feed_indexes.start) as u16])
+        self.feed_indexes.contains(&index).then(|| HeadClaim {
+            height: self.height,
+            head_count: self.head_count() as u16,
+            head: self
+                .get_tree()
+                .build_claims(&[(index - self.feed_indexes.start) as u16]),
         })
     }
 }

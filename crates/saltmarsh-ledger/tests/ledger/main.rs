@@ -4,6 +4,7 @@ mod admission;
 mod authority;
 mod block_path;
 mod checkpoints;
+mod entries;
 mod execution;
 mod fixture;
 mod governance;

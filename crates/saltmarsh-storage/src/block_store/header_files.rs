@@ -56,15 +56,20 @@ impl HeaderFiles {
     pub fn open(directory: &DataDirectory) -> Result<Self> {
         let file_system = &directory.file_system;
         let slot_bytes = size_of::<u16>() + INLINE_STATE_BYTES;
+        let feed_roots = SlotFile::open(
+            directory,
+            "blocks/feed-roots",
+            b"SM5:ROOT",
+            FEED_ROOTS_BYTES,
+        )?;
+        if !feed_roots.was_initialized && !file_system.is_read_only() {
+            // The store of an earlier release has just gained this file.
+            file_system.sync_directory(MUTABLE_DIRECTORY)?;
+        }
         Ok(Self {
             fixed_fields: SlotFile::open(directory, PATH, b"SM1:HDRS", HEADER_BYTES)?,
             states: SlotFile::open(directory, "blocks/leader-states", b"SM2:LEAD", slot_bytes)?,
-            feed_roots: SlotFile::open(
-                directory,
-                "blocks/feed-roots",
-                b"SM5:ROOT",
-                FEED_ROOTS_BYTES,
-            )?,
+            feed_roots,
             file_system: file_system.clone(),
             unsynced_overflow: Mutex::default(),
             overlay: file_system.is_read_only().then(Mutex::default),

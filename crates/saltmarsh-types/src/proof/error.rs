@@ -2,7 +2,7 @@
 
 use saltmarsh_crypto::Digest;
 
-use crate::{CertificateError, Epoch, EvidenceError, Height, NetworkId};
+use crate::{CertificateError, Cursor, Epoch, EvidenceError, Height, NetworkId, RangeSubject};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -39,6 +39,24 @@ pub enum ProofError {
         "the claimed blocks, receipts and Merkle paths do not reproduce the history_root of block {0}"
     )]
     HistoryMismatch(Height),
+    #[error(
+        "the claimed entries and their Merkle path do not reproduce the entries_root of block {0}"
+    )]
+    EntriesMismatch(Height),
+    #[error("the claimed head and its Merkle path do not reproduce the heads_root of block {0}")]
+    HeadMismatch(Height),
+    #[error("the range proof is malformed: {0}")]
+    MalformedRange(&'static str),
+    #[error("an entry, a head or an account record has no start for {0}")]
+    ForeignClaim(RangeSubject),
+    #[error(
+        "the range may omit or repeat a receipt: it has reached cursor {cursor}, but its next claim covers {start} to {end}"
+    )]
+    IncompleteRange {
+        cursor: Cursor,
+        start: Cursor,
+        end: Cursor,
+    },
     #[error("the transition chain starts at genesis {actual}; expected {expected}")]
     WrongNetwork {
         actual: NetworkId,

@@ -64,14 +64,21 @@ pub enum FileKind {
     TransitionChain,
     /// An [`EvidenceFile`].
     Evidence,
+    /// A [`crate::RangeProof`].
+    RangeProof,
 }
 
 impl FileKind {
     /// Returns the kind of the file that starts with `bytes`.
     pub fn detect(bytes: &[u8]) -> Option<Self> {
-        [Self::Proof, Self::TransitionChain, Self::Evidence]
-            .into_iter()
-            .find(|kind| bytes.starts_with(kind.magic()))
+        [
+            Self::Proof,
+            Self::TransitionChain,
+            Self::Evidence,
+            Self::RangeProof,
+        ]
+        .into_iter()
+        .find(|kind| bytes.starts_with(kind.magic()))
     }
 
     pub fn magic(self) -> &'static [u8; MAGIC_BYTES] {
@@ -79,6 +86,7 @@ impl FileKind {
             Self::Proof => b"SALTPROF",
             Self::TransitionChain => b"SALTCHAN",
             Self::Evidence => b"SALTEVID",
+            Self::RangeProof => b"SALTRANG",
         }
     }
 
@@ -87,6 +95,7 @@ impl FileKind {
             Self::Proof => "proof",
             Self::TransitionChain => "transition chain",
             Self::Evidence => "evidence",
+            Self::RangeProof => "range proof",
         }
     }
 
