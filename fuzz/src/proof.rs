@@ -1,10 +1,10 @@
-//! The files that an auditor reads: proofs, claims, transition chains, restart histories and evidence.
+//! The files that an auditor reads: proofs, claims, range proofs, transition chains, restart histories and evidence.
 
 use std::sync::LazyLock;
 
-use saltmarsh_types::testing::{build_restart_record, certify_restart, sign_vote};
+use saltmarsh_types::testing::{TestChain, TestConfig, TestNetwork, build_batch_id, build_transfer, build_restart_record, certify_restart, sign_vote};
 use saltmarsh_types::{
-    Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, RestartHistory, RestartRecord,
+    AccountId, Cursor, EntryClaims, ExecutedBlock, Outcome, ParticipantId, ProtocolVersion, RangePage, RangeProof, RangeSubject, Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, RestartHistory, RestartRecord,
     TransitionChain, TrustAnchor, ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
 };
 
@@ -14,6 +14,22 @@ static ANCHOR: LazyLock<TrustAnchor> = LazyLock::new(|| {
     TrustAnchor::from_chain(GENESIS.network_id(), SAMPLE.chain.transitions.clone())
         .expect("the chain starts at genesis")
 });
+
+/// A chain of protocol version 5. Block 1 has [`RANGE_RECEIPT_COUNT`] payments of account 0.
+static RANGE_CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
+    let network = TestNetwork::new(&TestConfig {
+        protocol_version: ProtocolVersion::V5,
+        ..TestConfig::default()
+    });
+    let transfers = vec![build_transfer(0, 1, 0); RANGE_RECEIPT_COUNT.into()];
+    let outcomes = vec![Outcome::Settled; transfers.len()];
+    let batch_id = build_batch_id(network.genesis.fields().timestamp_ms, 0);
+    let mut chain = TestChain::new(&network.genesis);
+    chain.append_block(vec![network.sign_transfers(ParticipantId(0), batch_id, transfers)], outcomes);
+    chain.append_block(Vec::new(), Vec::new());
+    chain
+});
+const RANGE_RECEIPT_COUNT: u16 = 9;
 
 /// The heights of the records that the seeds sign.
 const RESTART_HEIGHTS: [u64; 2] = [5, 3];
@@ -25,6 +41,10 @@ pub fn check_input(input: &[u8]) {
         check_against_history(&verified);
     }
     decode_canonical::<Claims>(input);
+    decode_canonical::<ExecutedBlock>(input).map(|block| block.verify_contents());
+    if let Some(proof) = decode_canonical::<RangeProof>(input) {
+        check_range(&proof);
+    }
     if let Some(chain) = decode_canonical::<TransitionChain>(input)
         && chain.genesis().network_id() == GENESIS.network_id()
     {
@@ -75,6 +95,35 @@ fn check_against_history(verified: &VerifiedProof) {
     );
 }
 
+/// Checks that an accepted range omits no receipt of [`RANGE_CHAIN`].
+fn check_range(proof: &RangeProof) {
+    let anchor = TrustAnchor::from_validator_set(RANGE_CHAIN.validators().clone());
+    let Ok(range) = anchor.verify_range(proof) else {
+        return;
+    };
+    let height = RANGE_CHAIN.blocks[1].header.height;
+    let cursors = (0..RANGE_RECEIPT_COUNT).map(|index| Cursor { height, index });
+    let expected = cursors.filter(|cursor| range.cursors().contains(cursor));
+    assert!(expected.eq(range.receipts().iter().map(|own| own.cursor)));
+}
+
+/// Returns a proof of the first `receipt_count` receipts of `subject`, with a closing entry.
+fn build_range_seed(subject: RangeSubject, receipt_count: u16) -> Vec<u8> {
+    let block = &RANGE_CHAIN.blocks[1];
+    let receipts = Vec::from_iter((0..receipt_count).map(|position| (1, position.into())));
+    let Proof { finalization, claims } = RANGE_CHAIN.prove_receipts(2, &receipts);
+    let tree = block.build_entries_tree().expect("the block is intact");
+    let indexes = Vec::from_iter((0..=receipt_count).map(|position| 2 * position));
+    let pages = vec![RangePage {
+        claims,
+        subject,
+        cursor: Cursor::default(),
+        entries: vec![EntryClaims::new(&block.header, &tree, &indexes)],
+        head: None,
+    }];
+    RangeProof { finalization, pages }.to_bytes()
+}
+
 pub fn build_seeds() -> Vec<Vec<u8>> {
     let chain = &SAMPLE.chain;
     let proofs = [
@@ -110,6 +159,11 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     encoded_proofs
         .chain([0, 7, 9].map(|height| chain.fork_at(height).transitions.to_bytes()))
         .chain([EvidenceFile(Evidence { first, second }).to_bytes()])
+        .chain([
+            RANGE_CHAIN.blocks[1].to_bytes(),
+            build_range_seed(RangeSubject::Feed(ParticipantId(0)), 1),
+            build_range_seed(RangeSubject::Account(AccountId(0)), 8),
+        ])
         .chain(histories.iter().map(Encode::to_bytes))
         .collect()
 }

@@ -44,6 +44,7 @@ pub struct VerifiedRange {
     receipts: Vec<RangeReceipt>,
     balances: Option<RangeBalances>,
     head: Option<FeedHead>,
+    pages: Vec<VerifiedProof>,
     /// Those of the certified block and all claimed ones.
     timestamps_ms: BTreeMap<Height, u64>,
 }
@@ -56,7 +57,7 @@ impl TrustAnchor {
             finalization: proof.finalization.clone(),
             claims: first_page.claims.clone(),
         })?;
-        let mut range = VerifiedRange::new(first_page, &verified)?;
+        let mut range = VerifiedRange::new(first_page, verified)?;
         for page in later_pages {
             range = range.append_page(page)?;
         }
@@ -67,13 +68,13 @@ impl TrustAnchor {
 impl VerifiedFinalization {
     /// Verifies `page` by hashing alone.
     pub fn verify_page(&self, page: &RangePage) -> Result<VerifiedRange, ProofError> {
-        VerifiedRange::new(page, &self.verify_claims(&page.claims)?)
+        VerifiedRange::new(page, self.verify_claims(&page.claims)?)
     }
 }
 
 impl VerifiedRange {
     /// `proof` is the result of verifying the claims of `page`.
-    fn new(page: &RangePage, proof: &VerifiedProof) -> Result<Self, ProofError> {
+    fn new(page: &RangePage, proof: VerifiedProof) -> Result<Self, ProofError> {
         let certified = proof.finalization().header();
         let mut range = Self {
             finalization: proof.finalization().clone(),
@@ -82,9 +83,11 @@ impl VerifiedRange {
             receipts: Vec::new(),
             balances: None,
             head: None,
+            pages: Vec::new(),
             timestamps_ms: BTreeMap::from([(certified.height, certified.timestamp_ms)]),
         };
-        range.apply_page(page, proof)?;
+        range.apply_page(page, &proof)?;
+        range.pages.push(proof);
         Ok(range)
     }
 
@@ -95,7 +98,9 @@ impl VerifiedRange {
                 "a page does not continue the previous one",
             ));
         }
-        self.apply_page(page, &self.finalization.verify_claims(&page.claims)?)?;
+        let proof = self.finalization.verify_claims(&page.claims)?;
+        self.apply_page(page, &proof)?;
+        self.pages.push(proof);
         Ok(self)
     }
 
@@ -222,37 +227,40 @@ impl VerifiedRange {
         self.head.as_ref()
     }
 
-    /// Returns the block timestamps for which the claimed headers show that the range has every receipt.
-    pub fn find_time_range_ms(&self) -> Option<Range<u64>> {
-        let Range { start, end } = self.cursors;
+    /// The verified claims of each page.
+    pub fn pages(&self) -> &[VerifiedProof] {
+        &self.pages
+    }
+
+    /// Returns a time that the timestamp of every receipt before the range is below, by the claimed headers.
+    pub fn find_start_time_ms(&self) -> Option<u64> {
+        let start = self.cursors.start;
         // Timestamps never decrease, and block 0 has no receipts.
-        let start_ms = if start <= Cursor::from_height(Height(1)) {
-            0
-        } else {
-            let last_excluded_height = if start.index == 0 {
-                start.height.previous()
-            } else {
-                start.height
-            };
-            self.timestamps_ms
-                .range(last_excluded_height..)
-                .next()?
-                .1
-                .checked_add(1)?
+        if start <= Cursor::from_height(Height(1)) {
+            return Some(0);
+        }
+        let last_excluded_height = match start.index {
+            0 => start.height.previous(),
+            _ => start.height,
         };
-        let end_ms = *self.timestamps_ms.range(..=end.height).next_back()?.1;
-        (start_ms < end_ms).then_some(start_ms..end_ms)
+        let (_, timestamp_ms) = self.timestamps_ms.range(last_excluded_height..).next()?;
+        timestamp_ms.checked_add(1)
+    }
+
+    /// Returns a time that the timestamp of every receipt after the range reaches, by the claimed headers.
+    pub fn find_end_time_ms(&self) -> Option<u64> {
+        let mut earlier = self.timestamps_ms.range(..=self.cursors.end.height);
+        earlier.next_back().map(|(_, &timestamp_ms)| timestamp_ms)
     }
 
     /// Whether the range shows that the batch with `key` has not executed and never will. `parameters` are
     /// those of any epoch.
     pub fn is_batch_expired(&self, key: &BatchKey, parameters: &Parameters) -> bool {
         let validity_ms = parameters.get_validity_range(&key.id);
-        let covers_validity = |times_ms: Range<u64>| {
-            times_ms.contains(validity_ms.start()) && times_ms.contains(validity_ms.end())
-        };
+        let covers_start = |start_ms| start_ms <= *validity_ms.start();
         self.subject == RangeSubject::Feed(key.participant.get_feed())
-            && self.find_time_range_ms().is_some_and(covers_validity)
+            && self.find_start_time_ms().is_some_and(covers_start)
+            && self.find_end_time_ms() > Some(*validity_ms.end())
             && self
                 .receipts
                 .iter()
