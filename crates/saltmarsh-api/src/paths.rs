@@ -63,6 +63,12 @@ pub const BATCH_PROOF: &str = "/v1/proofs/batches/{participant}/{batch_id}";
 pub const BLOCK_PROOF: &str = "/v1/proofs/blocks/{height}";
 /// `ProofQuery`; returns a proof of a balance at the latest certified checkpoint.
 pub const BALANCE_PROOF: &str = "/v1/proofs/balances/{account}";
+/// `ProofQuery`; returns a range proof of the balance after the block at `height`.
+pub const PAST_BALANCE_PROOF: &str = "/v1/proofs/balances/{account}/{height}";
+/// `RangeQuery`; returns a range proof of one page of a participant's feed.
+pub const FEED_PROOF: &str = "/v1/proofs/feeds/{participant}";
+/// `RangeQuery`; returns a range proof of one page of an account's statement.
+pub const STATEMENT_PROOF: &str = "/v1/proofs/statements/{account}";
 /// POST a `BundleRequest` with `ProofQuery`; returns one proof of all its claims.
 pub const BUNDLE_PROOF: &str = "/v1/proofs";
 /// Returns `EvidenceResponse`.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use saltmarsh_types::{
-    AccountId, BatchId, BatchKey, Epoch, Height, ParticipantId, ValidatorId, View, json,
+    AccountId, BatchId, BatchKey, Cursor, Epoch, Height, ParticipantId, ValidatorId, View, json,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,31 @@ pub struct ProofQuery {
     pub omit_certificate: Option<bool>,
     /// The height of a finalization that the client has verified. It must not be below any claimed
     /// block, and it also acts as `min_height`.
+    pub certified_height: Option<Height>,
+    pub min_height: Option<Height>,
+}
+
+/// The response is a range proof file, or its one `RangePage` without the certificate if either
+/// `omit_certificate` or `certified_height` is set. The page can end early, after any receipt.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct RangeQuery {
+    /// The first position, inclusive; by default the first of protocol version 5.
+    pub cursor: Option<Cursor>,
+    /// Replaces `cursor`: includes the blocks whose timestamp is at least this Unix time.
+    pub from_time_ms: Option<u64>,
+    /// The last block, inclusive.
+    pub to_height: Option<Height>,
+    /// Includes the blocks whose timestamp is below this Unix time.
+    pub to_time_ms: Option<u64>,
+    /// The most receipts in the page.
+    pub limit: Option<u32>,
+    /// How long to wait for a receipt at or above `cursor`; by default 0.
+    pub wait_ms: Option<u64>,
+    /// The page names the height of the finalization to fetch separately.
+    pub omit_certificate: Option<bool>,
+    /// The height of a finalization that the client has verified. It also acts as `min_height`.
     pub certified_height: Option<Height>,
     pub min_height: Option<Height>,
 }

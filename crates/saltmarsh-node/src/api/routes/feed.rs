@@ -24,7 +24,9 @@ use crate::access::AccessScope;
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
 use crate::api::services::history::{ChainReader, authorize_account, authorize_signer};
-use crate::api::services::prover::{CLAIM_MEMORY_BYTES, Prover};
+use crate::api::services::prover::{
+    CLAIM_MEMORY_BYTES, MAX_PAGE_PROOF_COST, Prover, get_proof_cost,
+};
 use crate::api::services::scan::{
     BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, is_selected, list_entries,
 };
@@ -37,10 +39,6 @@ const EVENT_COMMENT: &str = ":\n\n";
 /// The default `wait_ms` of a stream: the longest time between two events.
 const HEARTBEAT_INTERVAL_MS: u64 = 5_000;
 pub(super) const MIN_HEARTBEAT_INTERVAL_MS: u64 = 100;
-/// The work limit of one page's claims, in hashed receipts: about 60 full blocks.
-const MAX_PAGE_PROOF_COST: usize = 1 << 18;
-/// The cost of a block's history path, in the same unit.
-const HISTORY_PATH_COST: usize = 256;
 
 /// Returns the finalized transfers from a cursor, in ledger order.
 ///
@@ -292,7 +290,7 @@ async fn scan_page(
             let range_count = positions.chunk_by(|left, right| left + 1 == *right).count();
             proof_memory.add_units(range_count * CLAIM_MEMORY_BYTES)?;
             prover.add_receipts(&block, &positions)?;
-            proof_cost += HISTORY_PATH_COST + block.outcomes.len();
+            proof_cost += get_proof_cost(&block);
         }
         if entries.len() == limit {
             break entries[limit - 1].cursor.next();

@@ -11,6 +11,7 @@ mod middleware;
 mod network;
 mod openapi;
 mod proofs;
+mod ranges;
 mod restarts;
 mod statement;
 mod status;
@@ -72,6 +73,9 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(proofs::get_batch_proof))
         .routes(routes!(proofs::get_block_proof))
         .routes(routes!(proofs::get_balance_proof))
+        .routes(routes!(ranges::get_past_balance_proof))
+        .routes(routes!(ranges::get_feed_proof))
+        .routes(routes!(ranges::get_statement_proof))
         .routes(routes!(proofs::build_bundle_proof))
         .routes(routes!(status::get_status))
         .routes(routes!(status::list_recent_blocks))

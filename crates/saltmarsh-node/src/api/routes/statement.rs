@@ -59,7 +59,7 @@ pub(super) async fn get_statement(
     scan.await
 }
 
-fn check_bounds(query: &StatementQuery) -> ApiResult<()> {
+pub(super) fn check_bounds(query: &StatementQuery) -> ApiResult<()> {
     let message = if query.from_height.is_some() && query.from_time_ms.is_some() {
         "from_height and from_time_ms are mutually exclusive".to_owned()
     } else if query.to_height.is_some() && query.to_time_ms.is_some() {
@@ -79,7 +79,10 @@ fn check_bounds(query: &StatementQuery) -> ApiResult<()> {
 }
 
 /// Fails if a later block could still belong to a range with an explicit end.
-fn resolve_range(reader: &ChainReader, query: &StatementQuery) -> ApiResult<Range<Height>> {
+pub(super) fn resolve_range(
+    reader: &ChainReader,
+    query: &StatementQuery,
+) -> ApiResult<Range<Height>> {
     let start = match query.from_time_ms {
         Some(time_ms) => find_height(reader, "from_time_ms", time_ms)?,
         None => query.from_height.unwrap_or_default(),

@@ -7,6 +7,7 @@ pub mod body;
 pub mod context;
 pub mod history;
 pub mod prover;
+pub mod range;
 pub mod scan;
 pub mod stream;
 pub mod visibility;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use saltmarsh_api::{ClaimRequest, ErrorCode};
+use saltmarsh_ledger::AccountPath;
 use saltmarsh_storage::{FoundBatch, PinnedSnapshot};
 use saltmarsh_types::{
     AccountId, BatchKey, Claims, ClaimsBuilder, Digest, ExecutedBlock, Header, Height,
@@ -20,6 +21,15 @@ const MAX_CLAIMED_BATCH_BYTES: usize = 32 << 20;
 pub const CLAIM_MEMORY_BYTES: usize = 2 << 10;
 /// The further copies of a claimed batch's encoding during that time.
 const BATCH_COPY_COUNT: usize = 2;
+/// The work limit of one page's claims, in hashed receipts: about 60 blocks of 4,000.
+pub const MAX_PAGE_PROOF_COST: usize = 1 << 18;
+/// The cost of a block's history path, in the same unit.
+const HISTORY_PATH_COST: usize = 256;
+
+/// Returns the share of [`MAX_PAGE_PROOF_COST`] that claims in `block` take.
+pub fn get_proof_cost(block: &ExecutedBlock) -> usize {
+    HISTORY_PATH_COST + block.outcomes.len()
+}
 
 pub struct Prover<'a> {
     reader: &'a ChainReader,
@@ -91,15 +101,21 @@ impl<'a> Prover<'a> {
                 let found = self.require_batch(BatchKey { id, participant }).await?;
                 self.add_batch(&found)
             }
-            ClaimRequest::Block { height } => {
-                let header = self.reader.get_header(height)?;
-                let history_path = self.get_history_path(height)?;
-                self.builder
-                    .add_block(&header, &history_path)
-                    .map_err(ApiError::from_internal_error)
+            ClaimRequest::Block { height } => self.add_block(height),
+            ClaimRequest::Balance { account } => {
+                let inclusion = self.read_account_path(account)?;
+                self.add_balance(&inclusion)
             }
-            ClaimRequest::Balance { account } => self.add_balance(account),
         }
+    }
+
+    /// Claims the full header at `height`.
+    pub fn add_block(&mut self, height: Height) -> ApiResult<()> {
+        let header = self.reader.get_header(height)?;
+        let history_path = self.get_history_path(height)?;
+        self.builder
+            .add_block(&header, &history_path)
+            .map_err(ApiError::from_internal_error)
     }
 
     pub fn add_batch(&mut self, found: &FoundBatch) -> ApiResult<()> {
@@ -168,7 +184,8 @@ impl<'a> Prover<'a> {
         })
     }
 
-    fn add_balance(&mut self, account: AccountId) -> ApiResult<()> {
+    /// Returns the record of `account` at the latest checkpoint that the certified header authenticates.
+    pub fn read_account_path(&mut self, account: AccountId) -> ApiResult<AccountPath> {
         authorize_account(self.reader, account)?;
         let snapshot = self.pin_certified_snapshot()?;
         let manifest = self.get_cache().get_manifest(&snapshot)?;
@@ -181,16 +198,20 @@ impl<'a> Prover<'a> {
                 false => self.build_missing_snapshot_error(),
             })?;
         let chunk = self.read_chunk(&snapshot, chunk_index)?;
-        let inclusion = manifest
+        manifest
             .build_account_path(account, chunk)
-            .map_err(ApiError::from_internal_error)?;
-        let header = if snapshot.height() == self.certified.checkpoint_height {
+            .map_err(ApiError::from_internal_error)
+    }
+
+    pub fn add_balance(&mut self, inclusion: &AccountPath) -> ApiResult<()> {
+        let checkpoint_height = inclusion.summary.checkpoint_height;
+        let header = if checkpoint_height == self.certified.checkpoint_height {
             self.certified.clone()
         } else {
             let lookup = self
                 .reader
                 .block_store()
-                .find_state_root_header(snapshot.height());
+                .find_state_root_header(checkpoint_height);
             self.reader
                 .require_available(lookup, "the header with the snapshot's state root")?
         };

@@ -60,7 +60,7 @@ impl RequestContext {
 }
 
 impl ChainReader {
-    fn is_recent(&self, height: Height) -> bool {
+    pub fn is_recent(&self, height: Height) -> bool {
         self.height().0.saturating_sub(height.0) < RECENT_BLOCK_COUNT
     }
 }

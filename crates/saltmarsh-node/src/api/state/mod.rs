@@ -10,6 +10,7 @@ mod block_filters;
 pub mod capacity;
 mod certificate_sessions;
 pub mod connections;
+mod gap_cache;
 pub mod owner;
 pub mod proof_cache;
 mod response_turns;
@@ -31,6 +32,7 @@ use self::batch_waiters::BatchWaiters;
 use self::block_filters::BlockFilters;
 use self::capacity::Capacity;
 use self::certificate_sessions::CertificateSessions;
+use self::gap_cache::GapCache;
 use self::proof_cache::ProofCache;
 use self::response_turns::ResponseTurns;
 use self::shared_transitions::SharedTransitions;
@@ -78,6 +80,7 @@ pub struct ApiState {
     pub address_signer: AddressSigner,
     pub proof_cache: ProofCache,
     pub balance_cache: BalanceCache,
+    pub gap_cache: GapCache,
     pub certificate_sessions: CertificateSessions,
     pub block_filters: BlockFilters,
     pub batch_waiters: BatchWaiters,
@@ -129,6 +132,7 @@ impl ApiState {
             address_signer: AddressSigner::new(get_latest_set),
             proof_cache: ProofCache::new(),
             balance_cache: BalanceCache::default(),
+            gap_cache: GapCache::new(),
             certificate_sessions: CertificateSessions::default(),
             block_filters: BlockFilters::default(),
             batch_waiters: BatchWaiters::new(node.services.ledger.clone()),

@@ -1,6 +1,5 @@
 //! The Merkle trees and the snapshot manifest that recent proofs used.
 
-use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 
 use lru::LruCache;
@@ -8,43 +7,86 @@ use parking_lot::Mutex;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_ledger::{FinalizedMetadata, SnapshotManifest};
 use saltmarsh_storage::PinnedSnapshot;
-use saltmarsh_types::{Decode, ExecutedBlock, Height};
+use saltmarsh_types::{Decode, DecodeError, Entry, ExecutedBlock, Height, SaltedTree};
 
 use crate::api::error::{ApiError, ApiResult};
 
-/// A full block's tree has 256 KB.
-const MAX_CACHED_TREES: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// The trees of this many blocks stay cached, whatever their size.
+const MIN_CACHED_BLOCKS: usize = 16;
+/// Further blocks stay up to this total weight. The receipts tree takes 64 bytes per receipt, and the
+/// entries tree 80.
+const MAX_CACHED_RECEIPTS: usize = 1 << 17;
+/// The weight of a block in addition to its receipts.
+const BLOCK_OVERHEAD_RECEIPTS: usize = 16;
+
+/// Concurrent requests for one block build each tree once.
+struct BlockTrees {
+    weight: usize,
+    receipts: OnceLock<Arc<MerkleTree>>,
+    entries: OnceLock<Result<Arc<SaltedTree<Entry>>, DecodeError>>,
+}
 
 pub struct ProofCache {
-    receipt_trees: Mutex<LruCache<Height, Arc<OnceLock<Arc<MerkleTree>>>>>,
+    /// With their total weight.
+    trees: Mutex<(LruCache<Height, Arc<BlockTrees>>, usize)>,
     manifest: Mutex<Option<Arc<SnapshotManifest>>>,
 }
 
 impl ProofCache {
     pub fn new() -> Self {
         Self {
-            receipt_trees: Mutex::new(LruCache::new(MAX_CACHED_TREES)),
+            trees: Mutex::new((LruCache::unbounded(), 0)),
             manifest: Mutex::default(),
         }
     }
 
-    /// Concurrent calls for one block build its tree once, unless `state` holds it.
+    fn get_trees(&self, block: &ExecutedBlock) -> Arc<BlockTrees> {
+        let (cache, total_weight) = &mut *self.trees.lock();
+        let insert_trees = || {
+            let weight = BLOCK_OVERHEAD_RECEIPTS + block.outcomes.len();
+            *total_weight += weight;
+            Arc::new(BlockTrees {
+                weight,
+                receipts: OnceLock::new(),
+                entries: OnceLock::new(),
+            })
+        };
+        let trees = cache
+            .get_or_insert(block.header.height, insert_trees)
+            .clone();
+        while cache.len() > MIN_CACHED_BLOCKS
+            && *total_weight > MAX_CACHED_RECEIPTS
+            && let Some((_, evicted)) = cache.pop_lru()
+        {
+            *total_weight -= evicted.weight;
+        }
+        trees
+    }
+
+    /// Builds the tree unless `state` or this cache holds it.
     pub fn get_receipts_tree(
         &self,
         state: &FinalizedMetadata,
         block: &ExecutedBlock,
     ) -> Arc<MerkleTree> {
-        let cell = self
-            .receipt_trees
-            .lock()
-            .get_or_insert(block.header.height, Arc::default)
+        let build_tree = || {
+            let tree = state.find_receipts_tree(&block.digest);
+            tree.unwrap_or_else(|| Arc::new(block.build_receipts_tree()))
+        };
+        self.get_trees(block)
+            .receipts
+            .get_or_init(build_tree)
+            .clone()
+    }
+
+    pub fn get_entries_tree(&self, block: &ExecutedBlock) -> ApiResult<Arc<SaltedTree<Entry>>> {
+        let build_tree = || block.build_entries_tree().map(Arc::new);
+        let result = self
+            .get_trees(block)
+            .entries
+            .get_or_init(build_tree)
             .clone();
-        cell.get_or_init(|| {
-            state
-                .find_receipts_tree(&block.digest)
-                .unwrap_or_else(|| Arc::new(block.build_receipts_tree()))
-        })
-        .clone()
+        result.map_err(ApiError::from_internal_error)
     }
 
     pub fn get_manifest(&self, snapshot: &PinnedSnapshot) -> ApiResult<Arc<SnapshotManifest>> {

@@ -1,0 +1,193 @@
+//! Proofs that a page of a feed or a statement omits nothing, and proofs of past balances.
+
+use std::time::Duration;
+
+use axum::response::Response;
+use saltmarsh_api::{ErrorCode, MAX_WAIT_MS, ProofQuery, RangeQuery, StatementQuery, paths};
+use saltmarsh_types::{AccountId, Cursor, Height, ParticipantId, RangeProof, RangeSubject};
+use tokio::time::{Instant, timeout};
+
+use super::extract::{Binary, Path, Query};
+use super::statement::{check_bounds, resolve_range};
+use crate::api::error::{ApiError, ApiResult, check_range};
+use crate::api::services::context::RequestContext;
+use crate::api::services::history::{ChainReader, authorize_signer};
+use crate::api::services::range::{RangeProver, RangeRequest};
+use crate::api::services::scan::check_page_limit;
+
+#[derive(utoipa::IntoResponses)]
+#[response(
+    status = 200,
+    description = "A range proof file with one page, or that page alone",
+    content_type = "application/octet-stream"
+)]
+struct RangeResponse(Binary);
+
+/// Proves all receipts of a participant's feed from a cursor. It needs protocol version 5.
+#[utoipa::path(get, path = paths::FEED_PROOF, responses(RangeResponse),
+    params(("participant" = u64, Path), RangeQuery))]
+pub(super) async fn get_feed_proof(
+    context: RequestContext,
+    Path(participant): Path<ParticipantId>,
+    Query(query): Query<RangeQuery>,
+) -> ApiResult<Response> {
+    serve_range(context, RangeSubject::Feed(participant), query).await
+}
+
+/// Proves all settled transfers of an account from a cursor, with its balances. It needs protocol version 5.
+#[utoipa::path(get, path = paths::STATEMENT_PROOF, responses(RangeResponse),
+    params(("account" = u64, Path), RangeQuery))]
+pub(super) async fn get_statement_proof(
+    context: RequestContext,
+    Path(account): Path<AccountId>,
+    Query(query): Query<RangeQuery>,
+) -> ApiResult<Response> {
+    serve_range(context, RangeSubject::Account(account), query).await
+}
+
+/// Proves the balance of an account after a block. It needs protocol version 5.
+#[utoipa::path(get, path = paths::PAST_BALANCE_PROOF, responses(RangeResponse),
+    params(("account" = u64, Path), ("height" = u64, Path), ProofQuery))]
+pub(super) async fn get_past_balance_proof(
+    context: RequestContext,
+    Path((account, height)): Path<(AccountId, Height)>,
+    Query(query): Query<ProofQuery>,
+) -> ApiResult<Response> {
+    let query = RangeQuery {
+        cursor: Some(Cursor::from_height(height.next())),
+        to_height: Some(height),
+        omit_certificate: query.omit_certificate,
+        certified_height: query.certified_height,
+        min_height: query.min_height,
+        ..RangeQuery::default()
+    };
+    serve_range(context, RangeSubject::Account(account), query).await
+}
+
+async fn serve_range(
+    context: RequestContext,
+    subject: RangeSubject,
+    query: RangeQuery,
+) -> ApiResult<Response> {
+    let max_receipt_count = check_page_limit(query.limit)?;
+    let wait_ms = check_range("wait_ms", query.wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
+    if query.cursor.is_some() && query.from_time_ms.is_some() {
+        let message = "cursor and from_time_ms are mutually exclusive";
+        return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+    }
+    let has_end = query.to_height.is_some() || query.to_time_ms.is_some();
+    let bounds = StatementQuery {
+        // Without an end, a cursor above the finalized height gets an empty page.
+        from_height: query.cursor.filter(|_| has_end).map(|cursor| cursor.height),
+        to_height: query.to_height,
+        from_time_ms: query.from_time_ms,
+        to_time_ms: query.to_time_ms,
+        ..StatementQuery::default()
+    };
+    check_bounds(&bounds)?;
+    let min_height = query
+        .min_height
+        .max(query.certified_height)
+        .max(query.to_height);
+    context.wait_for_height(min_height).await?;
+    let _permit = context.reserve_units(&context.api.scans, 1)?;
+    let first_cursor = query.cursor.unwrap_or_default();
+    let wait = wait_for_receipt(&context, subject, first_cursor);
+    timeout(Duration::from_millis(wait_ms), wait)
+        .await
+        .unwrap_or(Ok(()))?;
+    let queued_at = Instant::now();
+    let scan = context.run_scan(first_cursor.height, move |reader| async move {
+        let (reader, latest_start) = read_start(&reader.context, subject)?;
+        let certified = reader.get_header(query.certified_height.unwrap_or(reader.height()))?;
+        let heights = resolve_range(&reader, &bounds)?;
+        let request = RangeRequest {
+            subject,
+            cursor: resolve_cursor(&reader, &query, heights.start)?,
+            end_height: has_end.then_some(heights.end),
+            max_receipt_count,
+            latest_start,
+            wait_time: queued_at.elapsed(),
+        };
+        let mut prover = RangeProver::new(&reader, &certified, request)?;
+        if query.from_time_ms.is_some() {
+            prover.add_header(heights.start.previous())?;
+        }
+        if query.to_time_ms.is_some() {
+            prover.add_header(heights.end.min(reader.height()))?;
+        }
+        let page = prover.build_page().await?;
+        if query.certified_height.is_some() || query.omit_certificate == Some(true) {
+            return reader.context.build_binary_response(&page);
+        }
+        reader.context.build_binary_response(&RangeProof {
+            finalization: (*reader.find_finalization(certified.height)?).clone(),
+            pages: vec![page],
+        })
+    });
+    scan.await
+}
+
+/// Returns the latest state, and the start of `subject` in it. Fails unless the access token includes `subject`.
+fn read_start(context: &RequestContext, subject: RangeSubject) -> ApiResult<(ChainReader, Cursor)> {
+    let (reader, start) = match subject {
+        RangeSubject::Feed(participant) => {
+            let reader = context.get_reader()?;
+            authorize_signer(&reader, participant)?;
+            if participant.get_feed() != participant {
+                let message = format!(
+                    "signer {participant} uses the feed of participant {}",
+                    participant.get_feed()
+                );
+                return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+            }
+            let start = reader.state().get_feed_start(participant);
+            (reader, start)
+        }
+        RangeSubject::Account(account) => {
+            let (reader, state) = context.read_account(account)?;
+            (reader, state.start)
+        }
+    };
+    let message = "range proofs need protocol version 5, which no final block has yet";
+    Ok((
+        reader,
+        start.ok_or_else(|| ApiError::new(ErrorCode::InvalidRequest, message))?,
+    ))
+}
+
+/// Returns once `subject` has a final receipt at or above `cursor`, or the validator stops.
+async fn wait_for_receipt(
+    context: &RequestContext,
+    subject: RangeSubject,
+    cursor: Cursor,
+) -> ApiResult<()> {
+    let mut changes = context.node().snapshot.subscribe();
+    while read_start(context, subject)?.1 <= cursor && !context.node().is_stopping() {
+        changes
+            .changed()
+            .await
+            .map_err(ApiError::from_internal_error)?;
+    }
+    Ok(())
+}
+
+/// `first_height` is that of the query's cursor or time.
+fn resolve_cursor(
+    reader: &ChainReader,
+    query: &RangeQuery,
+    first_height: Height,
+) -> ApiResult<Cursor> {
+    let min_cursor = reader.state().get_first_entry_cursor().unwrap_or_default();
+    let cursor = match query.from_time_ms {
+        Some(_) => Cursor::from_height(first_height),
+        None => query.cursor.unwrap_or(min_cursor),
+    };
+    if cursor < min_cursor {
+        let message = format!(
+            "the range starts at cursor {cursor}, but protocol version 5 and its proofs start at {min_cursor}"
+        );
+        return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+    }
+    Ok(cursor)
+}
