@@ -1,6 +1,8 @@
 //! The feed of finalized transfers. It resumes on any validator, and yields each entry once, in
 //! ledger order.
 
+mod proven;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,6 +16,7 @@ use saltmarsh_types::{
     AccountId, ClaimedReceipts, ParticipantId, Reference, ValidatorId, VerifiedReceipt,
 };
 
+use self::proven::ProvenSources;
 use crate::confirmation::{Confirmation, Demand};
 use crate::hedge::ReadPolicy;
 use crate::participant_filter::ParticipantFilter;
@@ -42,6 +45,8 @@ pub struct FeedOptions {
     /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
     /// `confirmation_count` validators, of which an honest one supplies every entry. If the client has
     /// fewer endpoints, or some are stopped, it merges the others, or with this option fails. See `journal/client-trust.md`.
+    ///
+    /// From protocol version 5 on, one validator proves that the feed of a `participant` is complete.
     pub confirm_completeness: bool,
 }
 
@@ -59,6 +64,7 @@ pub struct Feed {
     short_page_source: Option<ValidatorId>,
     /// The validators to whose first retained block the cursor has been moved.
     retention_sources: BTreeSet<ValidatorId>,
+    sources: ProvenSources,
 }
 
 impl Client {
@@ -77,6 +83,7 @@ impl Client {
             is_confirmed: true,
             short_page_source: None,
             retention_sources: BTreeSet::new(),
+            sources: ProvenSources::new(),
         }
     }
 }
@@ -162,6 +169,9 @@ impl Feed {
     }
 
     async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {
+        if let Some(participant) = self.find_proven_feed() {
+            return self.fill_proven_buffer(participant, should_wait).await;
+        }
         let (client, options) = (&self.client, &self.options);
         let participant_filter = self.participant_filter.as_ref();
         let query = FeedQuery {
@@ -284,6 +294,20 @@ impl Feed {
     }
 }
 
+/// Applies all filters of `options` except `participant`.
+fn matches_filters(options: &FeedOptions, entry: &FeedEntry) -> bool {
+    options
+        .account
+        .is_none_or(|account| [entry.payer, entry.payee].contains(&account))
+        && options
+            .reference
+            .is_none_or(|reference| entry.reference == Some(reference))
+        && options
+            .original_reference
+            .is_none_or(|original| entry.original_reference == Some(original))
+        && (options.include_rejected || entry.outcome.is_settled())
+}
+
 fn check_page(
     options: &FeedOptions,
     participant_filter: Option<&ParticipantFilter>,
@@ -297,21 +321,9 @@ fn check_page(
                 entry.cursor
             ));
         }
-        let matches_account = options
-            .account
-            .is_none_or(|account| [entry.payer, entry.payee].contains(&account));
         let matches_participant =
             participant_filter.is_none_or(|filter| filter.may_match_entry(entry));
-        if !matches_account
-            || !matches_participant
-            || options
-                .reference
-                .is_some_and(|reference| entry.reference != Some(reference))
-            || options
-                .original_reference
-                .is_some_and(|original| entry.original_reference != Some(original))
-            || !(options.include_rejected || entry.outcome.is_settled())
-        {
+        if !matches_participant || !matches_filters(options, entry) {
             return Err(format!("entry {} does not match the filter", entry.cursor));
         }
         min_cursor = entry.cursor.next();

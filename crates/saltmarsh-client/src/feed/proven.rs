@@ -1,0 +1,148 @@
+//! Reads a participant's feed from one validator, whose pages prove that they omit nothing.
+//!
+//! That validator can still be stale, or send short pages. So a short page is followed by one from
+//! another validator, and every [`PROBE_INTERVAL`] a random other one supplies a page.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use saltmarsh_api::{FeedEntry, MAX_PAGE_ENTRIES, RangeQuery};
+use saltmarsh_types::{ParticipantId, RangeSubject, ValidatorId};
+use tokio::time::Instant;
+
+use super::{Feed, IDLE_DELAY, LONG_POLL_TIME, matches_filters};
+use crate::hedge::ReadPolicy;
+use crate::ranges::build_range_request;
+use crate::retry::create_generator;
+use crate::{ClientError, Response};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The shortest time between the requests of a consumer that waits at the end of its feed. Each page has
+/// a certificate, which takes 67 KB with 151 validators.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(350);
+/// A cursor further below the latest known block is catching up. Validators keep the heads of this many blocks.
+const MAX_FOLLOWER_LAG_BLOCKS: u64 = 32;
+
+pub(super) struct ProvenSources {
+    previous: Option<ValidatorId>,
+    /// Whether the previous page had fewer receipts than its validator could have sent.
+    was_short: bool,
+    /// Whether it had receipts and ended far below its certificate. The next page needs no other certificate.
+    is_catching_up: bool,
+    probe_at: Instant,
+    /// No request that waits starts earlier.
+    next_request_at: Instant,
+}
+
+impl ProvenSources {
+    pub fn new() -> Self {
+        Self {
+            previous: None,
+            was_short: false,
+            is_catching_up: false,
+            probe_at: Instant::now() + PROBE_INTERVAL,
+            next_request_at: Instant::now(),
+        }
+    }
+}
+
+impl Feed {
+    /// Returns the participant whose proven feed has the next entries. A search by reference is faster
+    /// with the validators' index.
+    pub(super) fn find_proven_feed(&self) -> Option<ParticipantId> {
+        let options = &self.options;
+        let is_provable = self.client.shared.options.verify_proofs
+            && options.reference.or(options.original_reference).is_none()
+            && self.client.find_first_proven_cursor()? <= options.cursor;
+        options
+            .participant
+            .filter(|participant| is_provable && participant.get_feed() == *participant)
+    }
+
+    pub(super) async fn fill_proven_buffer(
+        &mut self,
+        participant: ParticipantId,
+        should_wait: bool,
+    ) -> Result<(), ClientError> {
+        if should_wait {
+            tokio::time::sleep_until(self.sources.next_request_at).await;
+        }
+        let (client, cursor, started_at) = (&self.client, self.options.cursor, Instant::now());
+        let is_probe = started_at >= self.sources.probe_at;
+        let latest = client.shared.finality.get_latest_finalization();
+        let certified = latest.filter(|_| self.sources.is_catching_up);
+        let first_height = client.find_first_proven_cursor().map(|first| first.height);
+        let query = RangeQuery {
+            cursor: Some(cursor),
+            wait_ms: (should_wait && certified.is_none())
+                .then_some(LONG_POLL_TIME.as_millis() as u64),
+            certified_height: certified
+                .as_ref()
+                .map(|certified| certified.header().height),
+            min_height: client.get_read_height().max(first_height),
+            ..RangeQuery::default()
+        };
+        let policy = ReadPolicy {
+            preferred: match self.sources.previous {
+                Some(previous) if is_probe => self.select_random_source(previous),
+                Some(previous) if self.sources.was_short => self.select_next_source(previous),
+                _ => None,
+            },
+            ..ReadPolicy::default()
+        };
+        let (subject, certified) = (RangeSubject::Feed(participant), certified.as_ref());
+        let check_response = |response: Response| async move {
+            let checked = client
+                .check_range_page(subject, &query, certified, &response)
+                .await?;
+            Ok((response.validator, checked.range))
+        };
+        let request = build_range_request(subject, query);
+        let (source, range) = client
+            .execute_read(&request, policy, check_response)
+            .await?;
+
+        let (next_cursor, height) = (range.cursors().end, range.finalization().header().height);
+        let is_catching_up = !range.receipts().is_empty()
+            && height.0.saturating_sub(next_cursor.height.0) > MAX_FOLLOWER_LAG_BLOCKS;
+        self.sources = ProvenSources {
+            previous: Some(policy.preferred.unwrap_or(source)),
+            was_short: next_cursor.height <= height
+                && range.receipts().len() < MAX_PAGE_ENTRIES as usize,
+            is_catching_up,
+            probe_at: if is_probe {
+                started_at + PROBE_INTERVAL
+            } else {
+                self.sources.probe_at
+            },
+            next_request_at: if is_catching_up {
+                started_at
+            } else {
+                started_at + MIN_REQUEST_INTERVAL
+            },
+        };
+        if next_cursor == cursor && !should_wait {
+            tokio::time::sleep(IDLE_DELAY).await;
+        }
+        let entries = (range.receipts().iter())
+            .filter_map(|own| FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt));
+        self.buffer = entries
+            .filter(|entry| matches_filters(&self.options, entry))
+            .collect();
+        self.options.cursor = next_cursor;
+        Ok(())
+    }
+
+    fn select_random_source(&self, previous: ValidatorId) -> Option<ValidatorId> {
+        let mut validators = self.client.list_confirming_validators();
+        validators.retain(|&validator| {
+            validator != previous && self.client.shared.dispatch.pool.has_access(validator)
+        });
+        self.client.shared.dispatch.update(|dispatcher, now| {
+            let healthy = validators
+                .into_iter()
+                .filter(|&validator| dispatcher.is_healthy(now, validator));
+            healthy.choose(&mut create_generator())
+        })
+    }
+}

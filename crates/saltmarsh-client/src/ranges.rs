@@ -1,0 +1,219 @@
+//! Range proofs, with which one untrusted validator shows all receipts of a feed or an account.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_api::{MAX_PAGE_ENTRIES, RangeQuery, paths};
+use saltmarsh_types::{
+    BatchKey, Cursor, Encode, Finalization, Height, ProtocolVersion, RangePage, RangeProof,
+    RangeSubject, VerifiedFinalization, VerifiedRange,
+};
+
+use crate::hedge::ReadPolicy;
+use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
+use crate::{Client, ClientError, Request, Response};
+
+/// Where a range starts.
+#[derive(Debug, Clone, Copy)]
+pub enum RangeStart {
+    Cursor(Cursor),
+    /// It includes the blocks whose timestamp is at least this Unix time.
+    TimeMs(u64),
+}
+
+/// What a range must reach. Its proof can extend further, over cursors without receipts.
+#[derive(Debug, Clone, Copy)]
+pub enum RangeEnd {
+    /// It includes this block.
+    Height(Height),
+    /// It includes the blocks whose timestamp is below this Unix time.
+    TimeMs(u64),
+}
+
+impl RangeEnd {
+    fn is_reached(self, range: &VerifiedRange) -> bool {
+        let has_balances =
+            matches!(range.subject(), RangeSubject::Feed(_)) || range.balances().is_some();
+        has_balances
+            && match self {
+                Self::Height(height) => range.cursors().end.height > height,
+                Self::TimeMs(time_ms) => range.find_end_time_ms() >= Some(time_ms),
+            }
+    }
+}
+
+/// A range proof file and its authenticated contents.
+#[derive(Debug, Clone)]
+pub struct CheckedRange {
+    pub file: Bytes,
+    pub contents: VerifiedRange,
+}
+
+pub(crate) fn build_range_request(subject: RangeSubject, query: RangeQuery) -> Request {
+    let query = RangeQuery {
+        limit: Some(MAX_PAGE_ENTRIES),
+        ..query
+    };
+    let request = match subject {
+        RangeSubject::Feed(participant) => Request::new(paths::FEED_PROOF, &[&participant], query),
+        RangeSubject::Account(account) => Request::new(paths::STATEMENT_PROOF, &[&account], query),
+    };
+    request
+        .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+        .with_service_time(SCAN_SERVICE_TIME)
+}
+
+/// One response, which has been verified.
+pub(crate) struct CheckedPage {
+    /// `None` if the request named a finalization.
+    finalization: Option<Finalization>,
+    page: RangePage,
+    pub range: VerifiedRange,
+}
+
+impl Client {
+    /// Returns the first cursor of protocol version 5, if this client has seen that version start.
+    pub fn find_first_proven_cursor(&self) -> Option<Cursor> {
+        let (height, _) = self.shared.finality.find_upgrade(ProtocolVersion::V5)?;
+        Some(Cursor::from_height(if height.0 == 0 {
+            height
+        } else {
+            height.next()
+        }))
+    }
+
+    /// Returns a verified proof of all receipts of `subject` from `start` to `end`. It needs protocol version 5.
+    ///
+    /// An account's range can end only before its next transfer, or at a certified checkpoint. Until
+    /// one of them follows `end`, this fails with `checkpoint_not_found`.
+    pub async fn get_range_proof(
+        &self,
+        subject: RangeSubject,
+        start: RangeStart,
+        end: RangeEnd,
+    ) -> Result<CheckedRange, ClientError> {
+        let mut query = RangeQuery {
+            min_height: self.get_read_height(),
+            ..RangeQuery::default()
+        };
+        match start {
+            RangeStart::Cursor(cursor) => query.cursor = Some(cursor),
+            RangeStart::TimeMs(time_ms) => query.from_time_ms = Some(time_ms),
+        }
+        match end {
+            RangeEnd::Height(height) => query.to_height = Some(height),
+            RangeEnd::TimeMs(time_ms) => query.to_time_ms = Some(time_ms),
+        }
+        let first = self.get_advancing_page(subject, query, None, end).await?;
+        let (mut pages, mut contents) = (vec![first.page], first.range);
+        let certified = Arc::new(contents.finalization().clone());
+        while !end.is_reached(&contents) {
+            (query.cursor, query.from_time_ms) = (Some(contents.cursors().end), None);
+            query.certified_height = Some(certified.header().height);
+            let next = self
+                .get_advancing_page(subject, query, Some(&certified), end)
+                .await?;
+            contents = contents
+                .append_page(&next.page)
+                .expect("the page verifies at the range's end");
+            pages.push(next.page);
+        }
+        let finalization = first.finalization.expect("the first request names none");
+        Ok(CheckedRange {
+            file: RangeProof {
+                finalization,
+                pages,
+            }
+            .to_bytes()
+            .into(),
+            contents,
+        })
+    }
+
+    /// Returns a proof of the signer's feed during the whole validity of the batch with `key`.
+    /// [`VerifiedRange::is_batch_expired`] then tells whether the batch is absent.
+    pub async fn get_expiry_proof(&self, key: BatchKey) -> Result<CheckedRange, ClientError> {
+        let validity_ms = self.genesis().parameters().get_validity_range(&key.id);
+        let (start, end) = (
+            RangeStart::TimeMs(*validity_ms.start()),
+            RangeEnd::TimeMs(validity_ms.end() + 1),
+        );
+        self.get_range_proof(RangeSubject::Feed(key.participant.get_feed()), start, end)
+            .await
+    }
+
+    async fn get_advancing_page(
+        &self,
+        subject: RangeSubject,
+        query: RangeQuery,
+        certified: Option<&Arc<VerifiedFinalization>>,
+        end: RangeEnd,
+    ) -> Result<CheckedPage, ClientError> {
+        let request = build_range_request(subject, query);
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
+            let checked = self
+                .check_range_page(subject, &query, certified, &response)
+                .await?;
+            let range = &checked.range;
+            // Each page has a receipt or ends the proof, so a faulty validator cannot prolong it at will.
+            if range.receipts().is_empty() && !end.is_reached(range) {
+                let reason = format!(
+                    "the page ends at cursor {} without a receipt",
+                    range.cursors().end
+                );
+                return Err(response.build_error(reason));
+            }
+            Ok(checked)
+        })
+        .await
+    }
+
+    /// Verifies that `response` answers `query`. `certified` is the finalization of its `certified_height`.
+    pub(crate) async fn check_range_page(
+        &self,
+        subject: RangeSubject,
+        query: &RangeQuery,
+        certified: Option<&Arc<VerifiedFinalization>>,
+        response: &Response,
+    ) -> Result<CheckedPage, ClientError> {
+        let (page, finalization, certified) = match certified {
+            Some(certified) => (response.decode_body()?, None, certified.clone()),
+            None => {
+                let RangeProof {
+                    finalization,
+                    pages,
+                } = response.decode_body()?;
+                let [page] = <[RangePage; 1]>::try_from(pages).map_err(|_| {
+                    response.build_error("the proof does not have exactly one page")
+                })?;
+                let certified = self.verify_finalization(&finalization, response).await?;
+                self.accept_height(certified.header().height, query.min_height, response)
+                    .await?;
+                (page, Some(finalization), certified)
+            }
+        };
+        let range = certified
+            .verify_page(&page)
+            .map_err(|error| response.build_error(error))?;
+        let covers_time = |time_ms| {
+            range
+                .find_start_time_ms()
+                .is_some_and(|start_ms| start_ms <= time_ms)
+        };
+        if page.subject != subject
+            || query.cursor.is_some_and(|cursor| cursor != page.cursor)
+            || !query.from_time_ms.is_none_or(covers_time)
+        {
+            let reason = format!(
+                "the page is that of {} from cursor {}",
+                page.subject, page.cursor
+            );
+            return Err(response.build_error(reason));
+        }
+        Ok(CheckedPage {
+            finalization,
+            page,
+            range,
+        })
+    }
+}
