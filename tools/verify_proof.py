@@ -1079,7 +1079,7 @@ class Block:
     header: Header | None
     receipts: list[Receipt]
     operations: list[JsonObject]
-    balances: list[JsonObject]
+    records: list[bytes]
 
 
 @dataclass(frozen=True)
@@ -1146,7 +1146,7 @@ def decode_account_record(record: bytes) -> JsonObject:
     return fields
 
 
-def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
+def read_balances(reader: Reader, header: Header | None) -> list[bytes]:
     """Decode the `Balances` of a block claim and apply step 3.3."""
     kind = reader.read_kind("balance claims kind", 3)
     if kind == 0:
@@ -1164,7 +1164,9 @@ def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
         hash_parts(b"SM1:STAT", counts, accounts_root, metadata_digest) == header.state_root,
         f"the account records do not match the state_root of block {header.height}",
     )
-    return [{"checkpoint_height": height, **decode_account_record(record)} for record in records]
+    for record in records:
+        decode_account_record(record)
+    return records
 
 
 def read_block_claim(reader: Reader, certified: Header) -> Block:
@@ -1197,9 +1199,9 @@ def read_block_claim(reader: Reader, certified: Header) -> Block:
             header is None or header.receipts_root == receipts_root,
             f"the receipts do not match the receipts_root of block {summary.height}",
         )
-    balances = read_balances(reader, header)
+    records = read_balances(reader, header)
     digest = summary.compute_block_digest(receipts_root)
-    return Block(summary, digest, header, receipts, operations, balances)
+    return Block(summary, digest, header, receipts, operations, records)
 
 
 def verify_history(certified: Header, ancestors: list[Block], siblings: list[bytes]) -> None:
@@ -1222,23 +1224,218 @@ def verify_history(certified: Header, ancestors: list[Block], siblings: list[byt
         )
 
 
-def decode_proof(data: bytes) -> Proof:
-    """Decode a proof file and apply steps 2 to 5. The caller applies step 1."""
-    require(len(data) <= MAX_PROOF_SIZE, f"the proof exceeds {MAX_PROOF_SIZE} bytes")
-    reader = Reader(data)
-    reader.read_preamble(b"SALTPROF")
-    finalization = read_finalization(reader)
+def read_claims(reader: Reader, finalization: Finalization) -> Proof:
+    """Decode `Claims` and apply steps 2 to 5. The caller applies step 1."""
     certified = finalization.header
     height = reader.read_integer(8)
     require(height == certified.height, f"certified_height {height} is not {certified.height}")
     blocks = reader.read_list(lambda _: read_block_claim(reader, certified), 2**20)
     siblings = reader.read_siblings()
-    reader.require_end()
     heights = [block.summary.height for block in blocks]
     require(is_ascending(heights), "the claimed heights are not strictly ascending")
     ancestors = [block for block in blocks if block.summary.height < height]
     verify_history(certified, ancestors, siblings)
     return Proof(finalization, blocks)
+
+
+def decode_proof(data: bytes) -> Proof:
+    require(len(data) <= MAX_PROOF_SIZE, f"the proof exceeds {MAX_PROOF_SIZE} bytes")
+    reader = Reader(data)
+    reader.read_preamble(b"SALTPROF")
+    proof = read_claims(reader, read_finalization(reader))
+    reader.require_end()
+    return proof
+
+
+# Section 14: range proofs. A cursor is the integer 65,536 * height + position.
+
+GROUP_SIZE = 8
+BLANK_PARTICIPANT, ISSUANCE_ACCOUNT = 2**32 - 2, 2**32 - 1
+ENTRY_FORMAT = struct.Struct(">IIQQQ")
+HEAD_FORMAT = struct.Struct(">IQ16xB")
+
+
+def read_salted_items(reader: Reader, size: int, item_count: int) -> tuple[dict[int, bytes], bytes]:
+    """Decode `ItemClaims` of items of `size` bytes. Return the items by index, and their root."""
+    claims = reader.read_list(
+        lambda _: (reader.read_integer(2), reader.read_raw(size + SALT_BYTES)), 2**16
+    )
+    indexes = [index for index, _ in claims]
+    require(is_ascending([*indexes, item_count]), "item indexes must be ascending and in range")
+    hashes = {index: hash_parts(b"\0", item) for index, item in claims}
+    groups = sorted({index // GROUP_SIZE for index in indexes})
+    members = [range(GROUP_SIZE * j, min(GROUP_SIZE * (j + 1), item_count)) for j in groups]
+    others = [index for group in members for index in group if index not in hashes]
+    neighbors = reader.read_list(Reader.read_digest, 2**16)
+    require(len(neighbors) == len(others), f"{len(neighbors)} neighbors, expected {len(others)}")
+    hashes.update(zip(others, neighbors, strict=True))
+    leaves = [b"".join(hashes[index] for index in group) for group in members]
+    siblings, leaf_count = reader.read_list(Reader.read_digest, 2**16), -(-item_count // GROUP_SIZE)
+    root, _ = compute_root("group", list(zip(groups, leaves, strict=True)), leaf_count, siblings)
+    return {index: item[:size] for index, item in claims}, root
+
+
+def format_cursor(cursor: int) -> str:
+    return f"{cursor >> 16}:{cursor & 0xFFFF}"
+
+
+@dataclass
+class Range:
+    """All receipts of one feed or account from `first_cursor` to before `next_cursor`."""
+
+    is_account: bool
+    number: int
+    first_cursor: int
+    next_cursor: int
+    pages: list[Proof] = field(default_factory=list)
+    owner: int | None = None
+    opening_balance: int | None = None
+    closing_balance: int | None = None
+
+    def extend_to(self, start: int, end: int) -> None:
+        """Apply a claim that the subject has no receipt from `start` to before `end`."""
+        require(
+            start <= self.next_cursor <= end,
+            f"the range may omit or repeat a receipt at cursor {format_cursor(self.next_cursor)}",
+        )
+        self.next_cursor = end
+
+    def record_balance(self, owner: int, balance: int) -> None:
+        self.owner, self.closing_balance = owner, balance
+        if self.opening_balance is None:
+            self.opening_balance = balance
+
+    def apply_entry(self, cursor: int, entry: bytes, receipt: Receipt | None) -> None:
+        participant, account, feed_start, account_start, balance = ENTRY_FORMAT.unpack(entry)
+        if self.is_account:
+            require(self.number == account != ISSUANCE_ACCOUNT, "an entry is of another account")
+            self.record_balance(participant, balance)
+        else:
+            require(self.number == participant != BLANK_PARTICIPANT, "an entry is of another feed")
+        self.extend_to(account_start if self.is_account else feed_start, cursor)
+        if receipt is None:
+            return
+        self.next_cursor += 1
+        if self.is_account and receipt.transfer:
+            fields = receipt.transfer.fields
+            sign = (fields["payee"] == account) - (fields["payer"] == account)
+            self.closing_balance = balance + sign * int(fields["amount"])
+
+    def read_head(self, reader: Reader, proof: Proof) -> None:
+        height, head_count = reader.read_integer(8), reader.read_integer(2)
+        heads, root = read_salted_items(reader, HEAD_FORMAT.size, head_count)
+        header = proof.collect_full_headers().get(height)
+        is_valid = header and header.heads_root == root and len(heads) == 1
+        require(is_valid, f"the head does not match the heads_root of block {height}")
+        participant, feed_start, _ = HEAD_FORMAT.unpack(*heads.values())
+        require(not self.is_account and participant == self.number, "the head is of another feed")
+        self.extend_to(feed_start, (height + 1) << 16)
+
+    def apply_record(self, record: bytes, checkpoint_height: int) -> None:
+        account, owner, balance = struct.unpack_from(">IIQ", record)
+        start = record[17 + SALT_BYTES :]
+        require(self.is_account and account == self.number and start, "a record has no such start")
+        self.extend_to(int.from_bytes(start, "big"), (checkpoint_height + 1) << 16)
+        self.record_balance(owner, balance)
+
+    def read_page(self, reader: Reader, proof: Proof) -> None:
+        """Decode and apply the fields of a `RangePage` that follow its cursor."""
+        self.pages.append(proof)
+        summaries = {block.summary.height: block.summary for block in proof.blocks}
+        entries: list[tuple[int, bytes]] = []
+        for _ in range(reader.read_varint(2**20)):
+            height, encoding_hash = reader.read_integer(8), reader.read_digest()
+            is_next = not entries or entries[-1][0] >> 16 < height
+            require(is_next and height in summaries, "the entries do not follow the claimed blocks")
+            summary = summaries[height]
+            items, root = read_salted_items(reader, ENTRY_FORMAT.size, 2 * summary.receipt_count)
+            require(
+                hash_parts(b"SM5:HEAD", encoding_hash, root) == summary.header_hash,
+                f"the entries do not match the entries_root of block {height}",
+            )
+            entries += [((height << 16) + index // 2, item) for index, item in items.items()]
+        receipts = {
+            (block.summary.height << 16) + receipt.position: receipt
+            for block in proof.blocks
+            for receipt in block.receipts
+        }
+        cursors = [cursor for cursor, _ in entries]
+        require(cursors[: len(receipts)] == list(receipts), "a receipt lacks its entry")
+        records = [
+            (record, block.header.checkpoint_height)
+            for block in proof.blocks
+            for record in block.records
+            if block.header
+        ]
+        has_head = reader.read_kind("option flag", 2)
+        closing_count = len(entries) - len(receipts) + len(records) + has_head
+        require(closing_count <= 1, "more than one claim follows the last receipt")
+        for cursor, entry in entries:
+            self.apply_entry(cursor, entry, receipts.pop(cursor, None))
+        if has_head:
+            self.read_head(reader, proof)
+        for record, checkpoint_height in records:
+            self.apply_record(record, checkpoint_height)
+
+    def build_report(self) -> JsonObject:
+        summaries = [block.summary for page in self.pages for block in page.blocks]
+        summaries.append(self.pages[0].finalization.header.summary)
+        times = [(summary.height, summary.timestamp_ms) for summary in summaries]
+        start_times = [
+            time + 1 for height, time in times if (height + 1) << 16 >= self.first_cursor
+        ]
+        end_times = [time for height, time in times if height << 16 <= self.next_cursor]
+        has_balances = self.opening_balance is not None
+        return {
+            "participant": self.owner if self.is_account else self.number,
+            "account": self.number if self.is_account else None,
+            "first_cursor": format_cursor(self.first_cursor),
+            "next_cursor": format_cursor(self.next_cursor),
+            "from_time_ms": 0 if self.first_cursor <= 1 << 16 else min(start_times, default=None),
+            "to_time_ms": max(end_times, default=None),
+            "opening_balance": str(self.opening_balance) if has_balances else None,
+            "closing_balance": str(self.closing_balance) if has_balances else None,
+        }
+
+
+def decode_range(data: bytes) -> Range:
+    """Decode a range proof file and check all but its certificate."""
+    require(len(data) <= MAX_PROOF_SIZE, f"the proof exceeds {MAX_PROOF_SIZE} bytes")
+    reader, result = Reader(data), None
+    reader.read_preamble(b"SALTRANG")
+    finalization = read_finalization(reader)
+    for _ in range(reader.read_varint(2**20)):
+        proof = read_claims(reader, finalization)
+        subject = reader.read_kind("range subject kind", 2) == 1, reader.read_integer(4)
+        cursor = reader.read_integer(10)
+        result = result or Range(*subject, cursor, cursor)
+        is_next = (*subject, cursor) == (result.is_account, result.number, result.next_cursor)
+        require(is_next, "a page does not continue the previous one")
+        result.read_page(reader, proof)
+    reader.require_end()
+    if result is None:
+        raise VerificationError("the range proof has no page")
+    return result
+
+
+def proves_expiry(report: JsonObject, anchor: TrustAnchor, key: tuple[int, uuid.UUID]) -> bool:
+    """Return whether the verified `report` shows that the batch with `key` never executes."""
+    signer, batch_id = key
+    feed = signer - 2**31 if 2**31 <= signer < 2**31 + 100_000 else signer
+    feed += signer == BLANK_PARTICIPANT  # Governance uses the authority's feed.
+    bounds = report.get("range")
+    if not bounds or (bounds["account"], bounds["participant"]) != (None, feed):
+        return False
+    parameters = anchor.get_set(report["certified_epoch"]).protocol.parameters
+    if None in (bounds["from_time_ms"], bounds["to_time_ms"]) or not parameters:
+        return False
+    time_ms = batch_id.int >> 80
+    keys = [(receipt["participant"], receipt["batch_id"]) for receipt in report["receipts"]]
+    return bool(
+        bounds["from_time_ms"] <= max(0, time_ms - parameters["max_clock_skew_ms"])
+        and bounds["to_time_ms"] > time_ms + parameters["batch_ttl_ms"]
+        and (signer, str(batch_id)) not in keys
+    )
 
 
 # Section 7: transition chains
@@ -1428,7 +1625,9 @@ def verify_proof(
     restarts: Sequence[Restart] = (),
 ) -> JsonObject:
     """Verify the proof file `data` and return only authenticated values."""
-    proof = decode_proof(data)
+    receipt_range = decode_range(data) if data.startswith(b"SALTRANG") else None
+    pages = receipt_range.pages if receipt_range else [decode_proof(data)]
+    proof, blocks = pages[0], [block for page in pages for block in page.blocks]
     anchor.verify_finalization(proof.finalization)
     verify_restarts(proof, anchor, restarts, links)
     if pin:
@@ -1445,7 +1644,7 @@ def verify_proof(
                 "digest": block.digest.hex(),
                 "timestamp_ms": block.summary.timestamp_ms,
             }
-            for block in proof.blocks
+            for _, block in sorted({block.summary.height: block for block in blocks}.items())
         ],
         "receipts": [
             {
@@ -1458,11 +1657,17 @@ def verify_proof(
                 "transfer": receipt.transfer.fields if receipt.transfer else None,
                 "outcome": OUTCOMES[receipt.outcome],
             }
-            for block in proof.blocks
+            for block in blocks
             for receipt in block.receipts
         ],
-        "operations": [operation for block in proof.blocks for operation in block.operations],
-        "balances": [balance for block in proof.blocks for balance in block.balances],
+        "operations": [operation for block in blocks for operation in block.operations],
+        "balances": [
+            {"checkpoint_height": block.header.checkpoint_height, **decode_account_record(record)}
+            for block in blocks
+            for record in block.records
+            if block.header
+        ],
+        **({"range": receipt_range.build_report()} if receipt_range else {}),
     }
 
 
@@ -1518,6 +1723,11 @@ def parse_reference(text: str) -> uuid.UUID:
     return uuid.UUID(bytes=bytes(digest))
 
 
+def parse_batch_key(text: str) -> tuple[int, uuid.UUID]:
+    signer, _, batch_id = text.partition(":")
+    return int(signer), uuid.UUID(batch_id)
+
+
 class StoreOnce(argparse.Action):
     """Refuses a repeated option, of which argparse would keep only the last value."""
 
@@ -1565,6 +1775,12 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
         action="store_true",
         help="exit with status 3 unless the file has receipts, and each is of a settled transfer "
         "that moved funds",
+    )
+    parser.add_argument(
+        "--expect-expired",
+        type=parse_batch_key,
+        metavar="PARTICIPANT:BATCH_ID",
+        help="exit with status 3 unless the file shows that this batch expired without executing",
     )
     expected = parser.add_argument_group(
         "expected payment", "exit with status 3 unless one such transfer has all the given values"
@@ -1686,7 +1902,7 @@ def find_violation(receipts: list[JsonObject], arguments: argparse.Namespace) ->
         payments = [payment for payment in payments if binds_message(payment, message, salt)]
         expected["message"] = str(arguments.message)
     has_rejection = any(receipt["outcome"] != "settled" for receipt in receipts)
-    if has_rejection and not expected and not arguments.allow_rejected:
+    if has_rejection and not (expected or arguments.allow_rejected or arguments.expect_expired):
         return "a transfer or operation was REJECTED, and --allow-rejected is not set"
     if expected and not payments:
         values = ", ".join(f"{name} {value}" for name, value in expected.items())
@@ -1709,6 +1925,9 @@ def format_report(report: JsonObject) -> Iterator[str]:
     remark = "" if any(map(is_payment, receipts)) else "; the proof shows no payment"
     yield f"{verdict} block {report['certified_height']}:{report['certified_digest']}{remark}"
     yield "network {network_id}, epoch {certified_epoch}".format(**report)
+    if "range" in report:
+        values = (f"{name} {value}" for name, value in report["range"].items() if value is not None)
+        yield f"COMPLETE RANGE: {', '.join(values)}"
     for block in report["blocks"]:
         yield "block {height}:{digest}, timestamp_ms {timestamp_ms}".format(**block)
     for receipt in report["receipts"]:
@@ -1740,6 +1959,8 @@ def main(command_line: Sequence[str] | None = None) -> int:
         anchor = load_anchor(arguments)
         report = verify_file(arguments, anchor)
         violation = find_violation(report.get("receipts", []), arguments)
+        if (key := arguments.expect_expired) and not proves_expiry(report, anchor, key):
+            violation = f"the file does not prove that batch {key[1]} expired"
     except VerificationError as error:
         print(f"NOT VERIFIED: {error}", file=sys.stderr)
         return EXIT_NOT_VERIFIED

@@ -50,6 +50,7 @@ class AgreementTests(unittest.TestCase):
                 receipt["transfer"].setdefault("reference", None)
         for key in ("validator",) if "validator" in python_report else COMPARED_KEYS:
             self.assertEqual(rust_report[key], python_report[key], key)
+        self.assertEqual(rust_report.get("range"), python_report.get("range"))
         return python_report
 
     def assert_equal_statuses(self, arguments):
@@ -178,6 +179,39 @@ class AgreementTests(unittest.TestCase):
         self.verify_with_both(["old.bin", *anchor, "--pin", pin, "--link", "new.bin"])
         output = self.run_process(["node", NOBLE_SCRIPT, "new.bin", "validators.json"])
         self.assertIn("ml-dsa-44", output)
+
+    @mock.patch.dict(os.environ, SALTMARSH_TEST_UNRELEASED_PROTOCOL="1")
+    def test_verifiers_agree_on_range_proofs(self):
+        with self.run_devnet():
+            payment = "transfer --from 0 --amount 7 --json --to"
+            payments = [json.loads(self.run_program(f"{payment} {to}")) for to in (250, 0, 1)]
+            first, _, last = (payment["height"] for payment in payments)
+            self.run_program(f"proof block {last} --min-height {last + 32} --timeout-s 120")
+            for name, subject in {
+                "feed": f"feed 0 --to-height {last}",
+                "statement": f"statement 0 --to-height {last}",
+                "balance": f"statement 0 --from-height {first + 1} --to-height {first}",
+            }.items():
+                self.run_program(f"proof {subject} --output {name}.bin")
+        anchor = ["--genesis", str(Path(self.directory, "devnet/genesis.json"))]
+        for name, receipt_count in (("feed", 3), ("statement", 3), ("balance", 0)):
+            path = Path(self.directory, f"{name}.bin")
+            report = self.verify_with_both([str(path), *anchor])
+            self.assertEqual(len(report["receipts"]), receipt_count)
+            data = path.read_bytes()
+            for offset in range(len(data) - 1, len(data) - 700, -11):
+                path.write_bytes(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :])
+                self.assert_equal_statuses([str(path), *anchor])
+            path.write_bytes(data)
+        # The range covers the validity of the first batch ID, but not that of the executed one.
+        feed = [str(Path(self.directory, "feed.bin")), *anchor, "--expect-expired"]
+        old_id = "00000000-0001-7000-8000-000000000000"
+        for key, status in (
+            (f"0:{old_id}", 0),
+            (f"1:{old_id}", 3),
+            (f"0:{payments[0]['batch_id']}", 3),
+        ):
+            self.assertEqual(self.assert_equal_statuses([*feed, key]), status)
 
     @mock.patch.dict(os.environ, SALTMARSH_TEST_UNRELEASED_PROTOCOL="1")
     def test_verifiers_agree_on_protocol_version_5(self):

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_types::{
-    AccountId, AccountRestrictions, BatchId, Digest, Epoch, Height, NetworkId, Outcome,
-    ParticipantId, VerifiedProof, json,
+    AccountId, AccountRestrictions, BatchId, Cursor, Digest, Epoch, Height, NetworkId, Outcome,
+    ParticipantId, RangeSubject, VerifiedFinalization, VerifiedProof, VerifiedRange, json,
 };
 use serde::Serialize;
 
@@ -23,6 +23,27 @@ pub struct ProofReport {
     pub blocks: Vec<BlockReport>,
     pub receipts: Vec<ReceiptReport>,
     pub balances: Vec<BalanceReport>,
+    /// Present only for a range proof.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub range: Option<RangeReport>,
+}
+
+/// States that the report has all receipts of one feed or account from `first_cursor` to before `next_cursor`.
+#[derive(Debug, Serialize)]
+pub struct RangeReport {
+    /// The feed's participant or the account's owner. `None` if the proof shows nothing about its account.
+    pub participant: Option<ParticipantId>,
+    /// `None` for a feed.
+    pub account: Option<AccountId>,
+    pub first_cursor: Cursor,
+    pub next_cursor: Cursor,
+    /// Every earlier receipt has a lower timestamp.
+    pub from_time_ms: Option<u64>,
+    /// Every later receipt has at least this timestamp.
+    pub to_time_ms: Option<u64>,
+    /// In minor units, like `closing_balance`.
+    pub opening_balance: Option<String>,
+    pub closing_balance: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -62,27 +83,57 @@ pub struct BalanceReport {
 
 impl ProofReport {
     pub fn new(proof: &VerifiedProof) -> Self {
-        let receipts = list_receipts(proof);
+        Self::combine_proofs(proof.finalization(), std::slice::from_ref(proof))
+    }
+
+    pub fn from_range(range: &VerifiedRange) -> Self {
+        let balances = range.balances();
+        let (participant, account) = match range.subject() {
+            RangeSubject::Feed(participant) => (Some(participant), None),
+            RangeSubject::Account(account) => (balances.map(|known| known.owner), Some(account)),
+        };
+        Self {
+            range: Some(RangeReport {
+                participant,
+                account,
+                first_cursor: range.cursors().start,
+                next_cursor: range.cursors().end,
+                from_time_ms: range.find_start_time_ms(),
+                to_time_ms: range.find_end_time_ms(),
+                opening_balance: balances.map(|known| known.opening_balance.to_string()),
+                closing_balance: balances.map(|known| known.closing_balance.to_string()),
+            }),
+            ..Self::combine_proofs(range.finalization(), range.pages())
+        }
+    }
+
+    /// The receipts of `proofs` are in ledger order.
+    fn combine_proofs(finalization: &VerifiedFinalization, proofs: &[VerifiedProof]) -> Self {
+        let receipts = Vec::from_iter(proofs.iter().flat_map(list_receipts));
         let settled_count = receipts
             .iter()
             .filter(|receipt| receipt.outcome.is_settled())
             .count();
-        let blocks = proof.blocks().iter().map(|block| BlockReport {
+        let blocks = proofs.iter().flat_map(VerifiedProof::blocks);
+        let blocks = BTreeMap::from_iter(blocks.map(|block| (block.height(), block)));
+        let blocks = blocks.into_values().map(|block| BlockReport {
             height: block.height(),
             digest: block.digest(),
             timestamp_ms: block.timestamp_ms(),
         });
-        let balances = proof.list_balances().map(|verified| {
-            let record = verified.record();
-            BalanceReport {
-                checkpoint_height: verified.checkpoint_height(),
-                account: record.account,
-                owner: record.owner,
-                balance: record.balance,
-                restrictions: record.extension.map(|extension| extension.restrictions),
-            }
-        });
-        let finalization = proof.finalization();
+        let balances = proofs
+            .iter()
+            .flat_map(VerifiedProof::list_balances)
+            .map(|verified| {
+                let record = verified.record();
+                BalanceReport {
+                    checkpoint_height: verified.checkpoint_height(),
+                    account: record.account,
+                    owner: record.owner,
+                    balance: record.balance,
+                    restrictions: record.extension.map(|extension| extension.restrictions),
+                }
+            });
         Self {
             valid: true,
             kind: "proof",
@@ -95,6 +146,7 @@ impl ProofReport {
             blocks: blocks.collect(),
             receipts,
             balances: balances.collect(),
+            range: None,
         }
     }
 }

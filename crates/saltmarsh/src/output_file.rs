@@ -43,7 +43,8 @@ pub fn check_json_output<T: DeserializeOwned>(path: &Path) -> Result<()> {
 }
 
 pub fn write_proof_output(path: &Path, contents: &[u8]) -> Result<()> {
-    check_binary_output(path, FileKind::Proof)?;
+    check_binary_output(path, FileKind::Proof)
+        .or_else(|_| check_binary_output(path, FileKind::RangeProof))?;
     write_private_file(path, contents)
 }
 

@@ -1,16 +1,19 @@
 //! `saltmarsh proof`: downloads a proof, verifies it and writes it to a file.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::files::read_json_document;
 use saltmarsh_api::{BundleRequest, ClaimRequest, MAX_BUNDLE_CLAIMS};
-use saltmarsh_types::{AccountId, BatchKey, Height};
+use saltmarsh_client::{CheckedRange, Client, RangeEnd, RangeStart};
+use saltmarsh_types::{
+    AccountId, BatchKey, Cursor, Height, ParticipantId, RangeSubject, VerifiedFinalization,
+};
 
 use super::batch::BatchArguments;
 use crate::connection::ConnectionArguments;
 use crate::output_file::write_proof_output;
-use crate::parsers::parse_signer;
+use crate::parsers::{parse_signer, parse_time_ms};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,6 +56,51 @@ enum Subject {
     },
     /// Prove any combination of claims with one certificate
     Bundle(BundleArguments),
+    /// Prove all settled transfers of an account in a range, and its balances (protocol version 5)
+    Statement {
+        account: AccountId,
+        #[command(flatten)]
+        range: RangeArguments,
+    },
+    /// Prove all receipts of a participant in a range (protocol version 5)
+    Feed {
+        #[arg(value_parser = parse_signer, value_name = "PARTICIPANT")]
+        signer: ParticipantId,
+        #[command(flatten)]
+        range: RangeArguments,
+    },
+    /// Prove that a batch expired without executing (protocol version 5)
+    Expiry(BatchArguments),
+}
+
+#[derive(clap::Args)]
+struct RangeArguments {
+    /// The first block. One above --to-height proves only a past balance [default: 0]
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<Height>,
+    /// The last block
+    #[arg(long, required_unless_present = "to_time", value_name = "HEIGHT")]
+    to_height: Option<Height>,
+    /// Include blocks from this UTC date or RFC 3339 time
+    #[arg(long, value_parser = parse_time_ms, conflicts_with = "from_height", value_name = "TIME")]
+    from_time: Option<u64>,
+    /// Include blocks before this UTC date or RFC 3339 time
+    #[arg(long, value_parser = parse_time_ms, conflicts_with = "to_height", value_name = "TIME")]
+    to_time: Option<u64>,
+}
+
+impl RangeArguments {
+    async fn download_proof(&self, client: &Client, subject: RangeSubject) -> Result<CheckedRange> {
+        let first_cursor = Cursor::from_height(self.from_height.unwrap_or_default());
+        let start = self
+            .from_time
+            .map_or(RangeStart::Cursor(first_cursor), RangeStart::TimeMs);
+        let end = self.to_time.map_or(
+            RangeEnd::Height(self.to_height.unwrap_or_default()),
+            RangeEnd::TimeMs,
+        );
+        Ok(client.get_range_proof(subject, start, end).await?)
+    }
 }
 
 #[derive(clap::Args)]
@@ -96,7 +144,7 @@ fn claim_balance(account: AccountId) -> ClaimRequest {
     ClaimRequest::Balance { account }
 }
 
-fn parse_batch_key(text: &str) -> Result<BatchKey> {
+pub fn parse_batch_key(text: &str) -> Result<BatchKey> {
     let (participant, batch_id) = text
         .rsplit_once(':')
         .context("expected PARTICIPANT:BATCH_ID")?;
@@ -116,6 +164,13 @@ fn parse_transfer_claim(text: &str) -> Result<ClaimRequest> {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let connection = &arguments.connection;
+    let write_range = |proof: CheckedRange| {
+        write_proof(
+            &arguments.output,
+            &proof.file,
+            proof.contents.finalization(),
+        )
+    };
     let claims = match arguments.subject {
         Subject::Transfer { batch, index } => vec![ClaimRequest::for_transfer(
             batch.get_key(connection)?,
@@ -125,6 +180,31 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Subject::Block { heights } => heights.into_iter().map(claim_block).collect(),
         Subject::Balance { accounts } => accounts.into_iter().map(claim_balance).collect(),
         Subject::Bundle(bundle) => bundle.into_claims()?,
+        Subject::Statement { account, range } => {
+            let subject = RangeSubject::Account(account);
+            return write_range(
+                range
+                    .download_proof(&connection.build_client()?, subject)
+                    .await?,
+            );
+        }
+        Subject::Feed { signer, range } => {
+            let subject = RangeSubject::Feed(signer.get_feed());
+            return write_range(
+                range
+                    .download_proof(&connection.build_client()?, subject)
+                    .await?,
+            );
+        }
+        Subject::Expiry(batch) => {
+            let (key, client) = (batch.get_key(connection)?, connection.build_client()?);
+            let proof = client.get_expiry_proof(key).await?;
+            let is_expired = proof
+                .contents
+                .is_batch_expired(&key, client.genesis().parameters());
+            ensure!(is_expired, "batch {} has executed", key.id);
+            return write_range(proof);
+        }
     };
     ensure!(
         (1..=MAX_BUNDLE_CLAIMS).contains(&claims.len()),
@@ -132,12 +212,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         claims.len()
     );
     let proof = connection.build_client()?.get_proof(&claims).await?;
-    write_proof_output(&arguments.output, &proof.file)?;
-    let header = proof.contents.finalization().header();
+    write_proof(
+        &arguments.output,
+        &proof.file,
+        proof.contents.finalization(),
+    )
+}
+
+fn write_proof(path: &Path, file: &[u8], finalization: &VerifiedFinalization) -> Result<()> {
+    write_proof_output(path, file)?;
+    let header = finalization.header();
     print_line!(
         "Wrote {} ({} bytes), certified at height {} in epoch {}",
-        arguments.output.display(),
-        proof.file.len(),
+        path.display(),
+        file.len(),
         header.height,
         header.epoch
     )

@@ -90,13 +90,13 @@ impl Network {
         }
     }
 
-    fn wait_for_pruning(&self, index: usize, height: u64) {
+    pub fn wait_for_pruning(&self, index: usize, height: u64) {
         self.wait_for_height((height + 1).next_multiple_of(WINDOW_BLOCKS));
         wait_until(|| self.get_gauge(index, "prune_height") > height);
     }
 
     /// A restart seals the open segment, which otherwise takes minutes.
-    fn restart_validators(&mut self) {
+    pub fn restart_validators(&mut self) {
         self.cluster.stop_all();
         self.start_validators();
     }

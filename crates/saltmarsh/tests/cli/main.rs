@@ -20,6 +20,7 @@ mod output_files;
 mod payees;
 mod payment_files;
 mod payments;
+mod ranges;
 mod recovery;
 mod references;
 mod restart_history;

@@ -130,17 +130,33 @@ impl Arguments {
                 .with_context(describe_failure)?;
             let report = EvidenceReport::new(&evidence, signer);
             self.output.print_result(&report, || report.print_text())?;
-            return Ok(self.requirements.check_receipts(&[])?.is_none());
+            return Ok(self.requirements.check_receipts(&[], |_| false)?.is_none());
         }
-        let proof = anchor
-            .verify_proof(&decode_contents(path, contents)?)
-            .with_context(describe_failure)?;
-        let header = proof.finalization().header();
+        let (report, header, range) = if FileKind::detect(&contents) == Some(FileKind::RangeProof) {
+            let result = anchor.verify_range(&decode_contents(path, contents)?);
+            let range = result.with_context(describe_failure)?;
+            (
+                ProofReport::from_range(&range),
+                range.finalization().header().clone(),
+                Some(range),
+            )
+        } else {
+            let result = anchor.verify_proof(&decode_contents(path, contents)?);
+            let proof = result.with_context(describe_failure)?;
+            (
+                ProofReport::new(&proof),
+                proof.finalization().header().clone(),
+                None,
+            )
+        };
         let is_retired =
             header.is_epoch_boundary() || anchor.get_validator_set(header.epoch.next()).is_ok();
-        let report = ProofReport::new(&proof);
-        drop(proof);
-        let violation = self.requirements.check_receipts(&report.receipts)?;
+        let parameters = anchor.get_validator_set(header.epoch)?.parameters();
+        let is_expired =
+            |key: &_| range.is_some_and(|range| range.is_batch_expired(key, parameters));
+        let violation = self
+            .requirements
+            .check_receipts(&report.receipts, is_expired)?;
         let verdict = Verdict::new(report, violation, is_retired && self.pin.is_none());
         self.output
             .print_result(&verdict, || print_proof(&verdict))?;

@@ -1,7 +1,7 @@
 //! What `verify` prints. Reports are built from verified values only.
 
 use anyhow::Result;
-use saltmarsh_api::report::{BalanceReport, ProofReport, ReceiptReport};
+use saltmarsh_api::report::{BalanceReport, ProofReport, RangeReport, ReceiptReport};
 use saltmarsh_types::{Digest, Epoch, Evidence, Validator, ValidatorId, View};
 use serde::Serialize;
 
@@ -60,6 +60,7 @@ pub fn print_proof(verdict: &Verdict) -> Result<()> {
         format!("{}:{}", report.certified_height, report.certified_digest),
     )?;
     print_field("certified in epoch", report.epoch)?;
+    report.range.iter().try_for_each(print_range)?;
     let mut receipts = report.receipts.iter().peekable();
     for block in &report.blocks {
         print_line!(
@@ -85,6 +86,36 @@ pub fn print_proof(verdict: &Verdict) -> Result<()> {
         print_line!(
             "Account {account} of participant {owner} held {balance} minor units after block {checkpoint_height}{status}"
         )?;
+    }
+    Ok(())
+}
+
+fn print_range(range: &RangeReport) -> Result<()> {
+    let subject = match (range.account, range.participant) {
+        (Some(account), _) => format!("settled transfers of account {account}"),
+        (None, participant) => format!(
+            "receipts of {}",
+            participant.map_or_else(String::new, format_signer)
+        ),
+    };
+    print_line!("\nThe file has all {subject} in this range:")?;
+    print_field("first cursor", range.first_cursor)?;
+    print_field("before cursor", range.next_cursor)?;
+    if let Some((from_ms, to_ms)) = range
+        .from_time_ms
+        .zip(range.to_time_ms)
+        .filter(|(from_ms, to_ms)| from_ms < to_ms)
+    {
+        print_field("from time", format_timestamp(from_ms))?;
+        print_field("before time", format_timestamp(to_ms))?;
+    }
+    for (name, balance) in [
+        ("opening balance", &range.opening_balance),
+        ("closing balance", &range.closing_balance),
+    ] {
+        if let Some(balance) = balance {
+            print_field(name, format!("{balance} minor units"))?;
+        }
     }
     Ok(())
 }

@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use saltmarsh_api::report::ReceiptReport;
-use saltmarsh_types::{AccountId, Reference, Transfer};
+use saltmarsh_types::{AccountId, BatchKey, Reference, Transfer};
 
+use crate::commands::proof::parse_batch_key;
 use crate::commands::transfer::parse_reference_argument;
 use crate::message::{Message, MessageArguments};
 use crate::parsers::parse_amount;
@@ -32,6 +33,9 @@ pub struct Requirements {
     /// That transfer returns the payment with this reference
     #[arg(long, value_name = "REFERENCE", value_parser = parse_reference_argument)]
     expect_original_reference: Option<Reference>,
+    /// The file is a range proof which shows that this batch expired without executing. Implies --allow-rejected
+    #[arg(long, value_parser = parse_batch_key, value_name = "PARTICIPANT:BATCH_ID")]
+    expect_expired: Option<BatchKey>,
     #[command(flatten)]
     message: MessageArguments,
 }
@@ -43,8 +47,18 @@ pub fn get_payment(receipt: &ReceiptReport) -> Option<Transfer> {
 }
 
 impl Requirements {
-    /// Returns the requirement that `receipts` violate.
-    pub fn check_receipts(&self, receipts: &[ReceiptReport]) -> Result<Option<String>> {
+    /// Returns the requirement that a file with `receipts` violates. `is_expired` tells whether it proves an expiry.
+    pub fn check_receipts(
+        &self,
+        receipts: &[ReceiptReport],
+        is_expired: impl FnOnce(&BatchKey) -> bool,
+    ) -> Result<Option<String>> {
+        if let Some(key) = self.expect_expired.filter(|key| !is_expired(key)) {
+            return Ok(Some(format!(
+                "the file does not prove that batch {} expired",
+                key.id
+            )));
+        }
         Ok(self.find_violation(receipts, self.message.read_message()?.as_ref()))
     }
 
@@ -79,9 +93,9 @@ impl Requirements {
         .collect();
         if expected_values.is_empty() {
             let has_rejection = receipts.iter().any(|receipt| !receipt.outcome.is_settled());
-            return (has_rejection && !self.allow_rejected).then(|| {
-                "a transfer or operation was REJECTED, and --allow-rejected is not set".into()
-            });
+            return (has_rejection && !self.allow_rejected && self.expect_expired.is_none()).then(
+                || "a transfer or operation was REJECTED, and --allow-rejected is not set".into(),
+            );
         }
         let is_expected = |transfer: Transfer| {
             self.expect_payer
