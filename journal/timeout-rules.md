@@ -44,3 +44,5 @@ Two expected failures now pass: a slow disk and a faulty validator that lead in 
 ## Open
 
 Votes for other blocks look like the victims of an equivocating leader. Waiting despite them would give each such leader 5 s.
+
+The voting rules N1 to N7 were named V1 to V7, like the protocol versions. Earlier entries keep those names.

@@ -223,7 +223,7 @@ impl PeerTable {
         )
     }
 
-    /// Returns the latest Unix time that q - 1 peers, and at least f + 2, have advertised (V2).
+    /// Returns the latest Unix time that q - 1 peers, and at least f + 2, have advertised (N2).
     /// Faulty peers and one wrong clock cannot raise it above the reading of a correct clock.
     /// `own_unix_s` counts like a peer's time, which gives the time that is attested to the other validators.
     pub fn get_attested_time_ms(&self, own_unix_s: Option<u32>) -> Option<u64> {

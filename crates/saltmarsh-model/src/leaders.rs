@@ -1,4 +1,4 @@
-//! One term: its lottery, suspicions that can be withdrawn, and its end (V4, V5, L1 and L3).
+//! One term: its lottery, suspicions that can be withdrawn, and its end (N4, N5, L1 and L3).
 //!
 //! The thresholds f + 1, n / 2 and q differ only from n = 7 on, so this model takes f as a
 //! parameter. The f Byzantine validators reveal tickets, propose, accuse and vote selectively at any
@@ -176,7 +176,7 @@ impl LeaderModel {
         }
     }
 
-    /// V1 and V2. An honest leader's own vote is its proposal.
+    /// N1 and N2. An honest leader's own vote is its proposal.
     fn add_notarize_votes(
         &self,
         state: &State,
@@ -214,7 +214,7 @@ impl LeaderModel {
         }
     }
 
-    /// Whether V5 makes `validator` abandon the term, if `byzantine_count` Byzantine peers nullify.
+    /// Whether N5 makes `validator` abandon the term, if `byzantine_count` Byzantine peers nullify.
     fn has_cause_to_abandon(
         &self,
         state: &State,
@@ -232,7 +232,7 @@ impl LeaderModel {
             || accuser_count + byzantine_count >= min_accusers
     }
 
-    /// V4 and S2. Byzantine accusations can suppress a vote for any time, without a nullify vote,
+    /// N4 and S2. Byzantine accusations can suppress a vote for any time, without a nullify vote,
     /// which permits more than the protocol.
     fn add_finalize_votes(
         &self,
@@ -259,7 +259,7 @@ impl LeaderModel {
         );
     }
 
-    /// V5.
+    /// N5.
     fn add_nullify_votes(
         &self,
         state: &State,

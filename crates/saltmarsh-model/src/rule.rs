@@ -13,23 +13,23 @@ pub enum Rule {
     TermWideExclusion,
     /// S3: a validator votes below its highest finalization.
     VoteAboveFinalization,
-    /// V6: a term can end at any complete view, as by a local timer.
+    /// N6: a term can end at any complete view, as by a local timer.
     FixedTermEnd,
-    /// V2: the last block of a term can have a child in that term.
+    /// N2: the last block of a term can have a child in that term.
     ChildlessTermEnd,
-    /// V2: at index 0, the parent need not be complete.
+    /// N2: at index 0, the parent need not be complete.
     CompleteParent,
-    /// V2: at a later index, the parent can be in any earlier view.
+    /// N2: at a later index, the parent can be in any earlier view.
     PrecedingParent,
-    /// V2: a parent that is not complete need not have the validator's own vote.
+    /// N2: a parent that is not complete need not have the validator's own vote.
     OwnParentVote,
-    /// V2: skipped views need not be nullified.
+    /// N2: skipped views need not be nullified.
     NullifiedSkips,
-    /// V4: a validator votes to finalize a block that is not notarized.
+    /// N4: a validator votes to finalize a block that is not notarized.
     FinalizeComplete,
-    /// V6: a validator that holds a view's nullification never completes that view.
+    /// N6: a validator that holds a view's nullification never completes that view.
     CompleteNullifiedView,
-    /// V5: a validator that has abandoned a term nullifies no further view.
+    /// N5: a validator that has abandoned a term nullifies no further view.
     FollowNullify,
     /// L3: no timer runs for the views above a nullified view that became final.
     TimerUntilFinalization,
@@ -40,15 +40,15 @@ pub enum Rule {
     /// E3: after the upgrade, a nullification of release 0.1.0 skips the rest of a longer term.
     SingleViewTerms,
 
-    /// V4: a validator votes to finalize although V5 would abandon the term.
+    /// N4: a validator votes to finalize although N5 would abandon the term.
     FinalizeUnlessAbandoning,
-    /// V5: half of the validators, rounded down, end a term by their suspicions.
+    /// N5: half of the validators, rounded down, end a term by their suspicions.
     AccuserCount,
-    /// V5: f nullify votes end a term.
+    /// N5: f nullify votes end a term.
     NullifierCount,
-    /// V5: a validator that has nullified does not count toward the majority.
+    /// N5: a validator that has nullified does not count toward the majority.
     NullifiersAccuse,
-    /// V2: a validator votes only for the proposal of the leader that it has selected.
+    /// N2: a validator votes only for the proposal of the leader that it has selected.
     AdoptSupportedBlock,
     /// L1: a validator that signed nothing at the end of a term sends no entry for the next.
     EntryAtTermStart,
@@ -106,7 +106,7 @@ pub enum Rule {
     ClearByFinalization,
     /// R4: a lost validator abstains only until it enters term t + 1.
     AbstentionLength,
-    /// R4: a lost validator in term t + 2 votes in earlier terms too, as V4 asks.
+    /// R4: a lost validator in term t + 2 votes in earlier terms too, as N4 asks.
     AbstainInEarlierTerms,
     /// R4: the query does not start again in the next epoch.
     QueryInNextEpoch,

@@ -1,4 +1,4 @@
-//! Safety of the voting rules (V2, V4, V5, S1 to S3, E1, E3) when every leader equivocates.
+//! Safety of the voting rules (N2, N4, N5, S1 to S3, E1, E3) when every leader equivocates.
 //!
 //! The model permits more than the protocol: a validator knows every certificate that exists, and
 //! votes in any view at any time, so W is unbounded. No condition for a vote then becomes false
@@ -162,7 +162,7 @@ impl VotingModel {
         blocks.chain((view == 0).then(Chain::default)).collect()
     }
 
-    /// V2 at index 0.
+    /// N2 at index 0.
     fn list_first_parents(&self, state: &State, view: u8) -> Vec<Parent> {
         let bounds = self.get_bounds(state);
         let is_nullified = |view| {
@@ -190,7 +190,7 @@ impl VotingModel {
         parents
     }
 
-    /// V2 at a later index.
+    /// N2 at a later index.
     fn list_later_parents(&self, state: &State, view: u8) -> Vec<Parent> {
         let first_view = if self.has_rule(Rule::PrecedingParent) {
             view - 1
@@ -217,7 +217,7 @@ impl VotingModel {
             .collect()
     }
 
-    /// Returns the blocks of `view` with the validators that may vote to notarize them (V2, E1).
+    /// Returns the blocks of `view` with the validators that may vote to notarize them (N2, E1).
     fn list_acceptable(&self, state: &State, view: u8) -> Vec<Parent> {
         let bounds = self.get_bounds(state);
         let is_first = view == bounds.get_term_start(view);

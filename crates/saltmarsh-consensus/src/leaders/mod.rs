@@ -58,7 +58,7 @@ impl LeaderSelector {
             || LeaderState::is_marked_last(&header.leader_state)
     }
 
-    /// Returns the view that follows the block of `header` once it is complete in `view` (V6).
+    /// Returns the view that follows the block of `header` once it is complete in `view` (N6).
     pub fn get_next_view(&self, view: View, header: &Header) -> View {
         if self.is_last_of_term(header) {
             self.layout.get_next_term_start(view)

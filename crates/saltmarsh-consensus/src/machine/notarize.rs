@@ -1,4 +1,4 @@
-//! Voting for proposals (V2).
+//! Voting for proposals (N2).
 
 use std::time::Duration;
 

@@ -140,7 +140,7 @@ impl Consensus {
     }
 
     /// A peer that has finalized more views can nullify only one view, however far the notarizations
-    /// have gone beyond it (V5).
+    /// have gone beyond it (N5).
     fn accepts_vote(&self, vote: &Vote) -> bool {
         self.accepts_view(vote.view)
             || (vote.kind == VoteKind::Nullify

@@ -143,7 +143,7 @@ impl Consensus {
     }
 
     /// Returns the view below this validator's run of nullified views, if a peer's run includes it.
-    /// Its nullification may lower the parent of the current term, and so change the leader (V1).
+    /// Its nullification may lower the parent of the current term, and so change the leader (N1).
     fn find_earlier_skip(&self) -> Option<View> {
         let view = self
             .certificates
@@ -200,7 +200,7 @@ impl Consensus {
                 if block.is_certified {
                     return Some(Item::Block(view, digest));
                 }
-                // Without a proposal, this validator needs the block in order to vote (V2).
+                // Without a proposal, this validator needs the block in order to vote (N2).
                 let lacks_proposal = self.may_vote(VoteKind::Notarize, view)
                     && self.get_leader_proposal(view).is_none();
                 match block.has_header {

@@ -80,7 +80,7 @@ impl Consensus {
         self.own_votes.insert_vote(message);
     }
 
-    /// Votes to finalize every complete view (V4). Repair can complete a higher view first, and without
+    /// Votes to finalize every complete view (N4). Repair can complete a higher view first, and without
     /// a spare vote, a view that one validator skips never gets a finalization.
     ///
     /// A term that is to be abandoned gets no such vote, although a finalization may have lifted S2.

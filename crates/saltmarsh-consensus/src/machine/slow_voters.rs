@@ -1,6 +1,6 @@
 //! Waiting for slow voters instead of replacing a leader that has done its part (L7).
 //!
-//! Once f + 1 honest validators have voted for a block, the others recover it without its leader (V2).
+//! Once f + 1 honest validators have voted for a block, the others recover it without its leader (N2).
 //! Until then, f + 1 honest validators lack it, and they suspect the leader.
 
 use std::time::Duration;
@@ -99,7 +99,7 @@ impl Consensus {
             && votes.all(|vote| vote.digest == digest)
     }
 
-    /// Whether one of `suspecting_peers` advertises a clock that does not accept `header` yet (V2).
+    /// Whether one of `suspecting_peers` advertises a clock that does not accept `header` yet (N2).
     fn is_timestamp_refused(&self, header: &Header, suspecting_peers: &Bitmap) -> bool {
         let skew_ms = self.config.validators.parameters().max_clock_skew_ms;
         let parent = self.payloads.get_header(&header.parent);

@@ -42,18 +42,18 @@ impl VoteTimes {
 }
 
 impl Consensus {
-    /// Returns this validator's clock, or the time that its peers attest if that is later (V2, L5).
+    /// Returns this validator's clock, or the time that its peers attest if that is later (N2, L5).
     pub(super) fn get_corrected_time_ms(&self) -> u64 {
         self.clock.unix_ms().max(self.get_attested_time_ms())
     }
 
-    /// Returns the Unix time that this validator's peers attest (V2), or 0 if too few are connected.
+    /// Returns the Unix time that this validator's peers attest (N2), or 0 if too few are connected.
     pub fn get_attested_time_ms(&self) -> u64 {
         self.peers.get_attested_time_ms(None).unwrap_or_default()
     }
 
     /// Returns a Unix time that every voter accepts whatever its clock shows, because this validator and
-    /// its peers attest it (V2). It is 0 before protocol version 4, when a voter may run release 0.3.0.
+    /// its peers attest it (N2). It is 0 before protocol version 4, when a voter may run release 0.3.0.
     fn get_min_timestamp_ms(&self) -> u64 {
         self.peers
             .get_attested_time_ms(Some(self.clock.get_unix_s()))

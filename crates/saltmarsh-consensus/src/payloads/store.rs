@@ -1,4 +1,4 @@
-//! Decoding, validating and journaling blocks (V3).
+//! Decoding, validating and journaling blocks (N3).
 //!
 //! A block becomes a candidate only through a vote of this validator, f + 1 votes or a certificate,
 //! for it or for a descendant, and is decoded only from f + 1 voters' shards or from a response.

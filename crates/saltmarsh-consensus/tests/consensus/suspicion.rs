@@ -1,4 +1,4 @@
-//! From a suspicion to a nullify vote (V5, L3, L4).
+//! From a suspicion to a nullify vote (N5, L3, L4).
 
 use std::time::Duration;
 

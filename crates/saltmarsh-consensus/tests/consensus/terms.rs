@@ -1,4 +1,4 @@
-//! Proposals and votes within a term of several views (V1, V2, V5, V6, S2).
+//! Proposals and votes within a term of several views (N1, N2, N5, N6, S2).
 
 use std::time::Duration;
 

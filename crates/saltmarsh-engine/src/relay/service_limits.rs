@@ -11,7 +11,7 @@ use super::limits::RelayLimits;
 
 /// A full block at the smallest `max_block_transfers`. A larger limit requires no higher service rate.
 const BLOCK_COST: usize = MAX_TRANSFERS * COST_PER_TRANSFER;
-/// A leader may always propose this many views above the current one (V1).
+/// A leader may always propose this many views above the current one (N1).
 const PIPELINED_BLOCK_COUNT: usize = 4;
 
 /// With a third of the candidates honest, all witnesses of a batch are faulty with a probability of 0.4%.

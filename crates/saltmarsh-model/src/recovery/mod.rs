@@ -212,7 +212,7 @@ impl RecoveryModel {
         (view <= bounds.get_term_end(term_start)).then_some(view)
     }
 
-    /// Returns the lowest view in which a voting `validator` may sign, by V2, V4 or V5.
+    /// Returns the lowest view in which a voting `validator` may sign, by N2, N4 or N5.
     fn get_lowest_voting_view(&self, validator: &Validator) -> u8 {
         match validator.phase {
             Phase::Ended {

@@ -1,4 +1,4 @@
-//! Terms and optimistic votes without certificate broadcast (V1 to V7, C1 to C3, C5).
+//! Terms and optimistic votes without certificate broadcast (N1 to N7, C1 to C3, C5).
 //!
 //! Each validator acts on what it holds, and the adversary decides who receives which certificate
 //! and block. A view has one block: the voting model shows that at most one is notarized, and a
@@ -52,7 +52,7 @@ impl RepairModel {
             .filter(|&view| state.is_certified(view, |validator| validator.finalize_votes))
     }
 
-    /// V2.
+    /// N2.
     fn may_notarize(&self, state: &State, validator: &Validator, view: u8, block: Block) -> bool {
         let accepts_parent = if view == self.bounds.get_term_start(view) {
             state.accepts_parent(&self.bounds, validator, block.parent_view)
@@ -84,7 +84,7 @@ impl RepairModel {
                 }
             }
         }
-        // The Byzantine peer nullifies every view, so V5 permits any entered one after the first.
+        // The Byzantine peer nullifies every view, so N5 permits any entered one after the first.
         let first_view = validator.get_first_nullifiable(bounds);
         let last_view = if validator.has_abandoned_term(bounds) {
             validator.view

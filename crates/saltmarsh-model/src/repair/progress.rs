@@ -48,7 +48,7 @@ impl RepairModel {
             .all(|voter| state.accepts_parent(&self.bounds, voter, parent_view))
     }
 
-    /// Lets every timer expire (V5). Returns a view that all three validators then nullify.
+    /// Lets every timer expire (N5). Returns a view that all three validators then nullify.
     fn run_abandonment(&self, state: &mut State) -> Option<u8> {
         let bounds = &self.bounds;
         let earlier = state.validators;

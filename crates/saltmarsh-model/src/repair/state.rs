@@ -53,7 +53,7 @@ impl Validator {
         self.has_open_nullify(bounds, self.view)
     }
 
-    /// Returns the lowest view that it may nullify (V5).
+    /// Returns the lowest view that it may nullify (N5).
     pub fn get_first_nullifiable(&self, bounds: &Bounds) -> u8 {
         let highest_view = self
             .finalization_view
@@ -61,7 +61,7 @@ impl Validator {
         bounds.get_term_start(self.view).max(highest_view + 1)
     }
 
-    /// V6.
+    /// N6.
     pub fn enter_view(&mut self, view: u8) {
         self.view = self.view.max(view);
     }
@@ -113,7 +113,7 @@ impl State {
         self.count_votes(view, get_votes) >= HONEST_SIGNER_COUNT
     }
 
-    /// Returns the view that follows the block of `view` (V6).
+    /// Returns the view that follows the block of `view` (N6).
     pub fn get_next_view(&self, bounds: &Bounds, view: u8) -> u8 {
         match self.blocks[usize::from(view)] {
             Some(Block { is_last: true, .. }) => bounds.get_next_term_start(view),
@@ -121,7 +121,7 @@ impl State {
         }
     }
 
-    /// V1 and V2 at index 0 of the current term of `validator`.
+    /// N1 and N2 at index 0 of the current term of `validator`.
     pub fn accepts_parent(&self, bounds: &Bounds, validator: &Validator, parent_view: u8) -> bool {
         validator.is_complete(parent_view)
             && validator.may_skip_from(bounds, self.get_next_view(bounds, parent_view))
@@ -139,7 +139,7 @@ impl State {
             .any(|tip| validator.is_complete(tip) && self.extends(tip, view))
     }
 
-    /// V4 and V6, within S2 and S3.
+    /// N4 and N6, within S2 and S3.
     pub fn complete_view(&mut self, bounds: &Bounds, index: usize, view: u8) {
         let next_view = self.get_next_view(bounds, view);
         let validator = &mut self.validators[index];
@@ -153,7 +153,7 @@ impl State {
         validator.enter_view(next_view);
     }
 
-    /// V6 and V7. Without the block, a validator cannot tell whether it ends the term.
+    /// N6 and N7. Without the block, a validator cannot tell whether it ends the term.
     pub fn add_finalization(&mut self, bounds: &Bounds, index: usize, view: u8) {
         let validator = &mut self.validators[index];
         if view > validator.finalization_view {

@@ -1,4 +1,4 @@
-//! Every vote of every engine: no conflicts (S1, S2), and a justification for each (V2, V4, E1).
+//! Every vote of every engine: no conflicts (S1, S2), and a justification for each (N2, N4, E1).
 //!
 //! A vote is *certifiable* if its honest signers and all Byzantine members are a quorum, whether or
 //! not any validator has assembled the certificate.
@@ -223,7 +223,7 @@ impl Checker {
         if vote.kind == VoteKind::Finalize {
             assert!(
                 self.is_certifiable(&Vote::notarize(epoch, vote.view, vote.digest)),
-                "V4: node {node} signs {} without a notarization",
+                "N4: node {node} signs {} without a notarization",
                 describe_vote(vote)
             );
             return;
@@ -252,7 +252,7 @@ impl Checker {
                 parent.is_none_or(
                     |parent| parent.view == parent_vote.view && !is_last_of_term(parent)
                 ) && (is_notarized || self.has_sent_vote(node, &parent_vote)),
-                "V2: node {node} signs {}, whose parent is not its block of the previous view, or ends the term",
+                "N2: node {node} signs {}, whose parent is not its block of the previous view, or ends the term",
                 describe_vote(vote)
             );
             self.coverage
@@ -279,7 +279,7 @@ impl Checker {
                 .find(|other| other.digest == parent_digest && self.is_certifiable(other))
                 .unwrap_or_else(|| {
                     panic!(
-                        "V2: node {node} signs {}, whose parent has no notarization",
+                        "N2: node {node} signs {}, whose parent has no notarization",
                         describe_vote(vote)
                     )
                 });
@@ -295,7 +295,7 @@ impl Checker {
                     epoch,
                     layout.get_term_start(view)..view.next()
                 ),
-                "V2: node {node} signs {}, although view {view} is neither skipped nor the parent's",
+                "N2: node {node} signs {}, although view {view} is neither skipped nor the parent's",
                 describe_vote(vote)
             );
             view = layout.get_next_term_start(view);

@@ -1,5 +1,5 @@
 //! Makes one honest validator close a lottery before the distant tickets reach it (L1). Its vote and
-//! the f faulty ones then make all others accept its winner (V2).
+//! the f faulty ones then make all others accept its winner (N2).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

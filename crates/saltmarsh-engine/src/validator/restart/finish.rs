@@ -172,7 +172,7 @@ impl StoppedValidator {
     ///
     /// No certificate of the new epoch exists, so a forgotten vote is a nullify vote in its first
     /// view, or a notarize vote at most W views above that. These votes conflict with neither, and
-    /// V2 and S2 permit no other notarize or finalize vote in those views after them.
+    /// N2 and S2 permit no other notarize or finalize vote in those views after them.
     fn list_covering_votes(&self) -> Vec<Vote> {
         let validators = self.chain.ledger().get_validator_set();
         let layout = TermLayout::new(validators);

@@ -62,7 +62,7 @@ impl StoppedValidator {
         if !accepts_data_loss {
             plan.check_completeness()?;
         }
-        // Block time never decreases, so this is the check of V2.
+        // Block time never decreases, so this is the check of N2.
         let lead_ms = plan.stop_time_ms.saturating_sub(self.opened_at_ms);
         if lead_ms > self.validators().parameters().max_clock_skew_ms {
             return Err(RestartError::FutureReports { lead_ms });
