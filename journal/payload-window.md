@@ -33,6 +33,10 @@ A validator that has lost its disk waits for up to eleven more blocks before it 
 With four blocks per window, a backlog on 100 Mbit/s links drained in blocks of 500 KB, and new batches took up to 1,061 ms. With six, they took 1,045 ms. A window now holds eight,
 but no block is limited to less than 2.5 times its votes while half of the window allows that.
 
+On real processes, a new leader then overshot: with 7 validators at 300,000 transfers/s and two killed, three further terms failed. The links were idle,
+so the likely cause is TCP's own window. A leader now at most doubles its load per round trip, and voters also wait for blocks above 512 KiB. In one later run no further term failed,
+but that run was void, because the shared machine was 94% busy.
+
 ## Shard subscriptions
 
 Late shards looked withheld, and a second shortage subscribed to every peer for a minute. That raised each voter's upload from 1.4 to 2.4 times the payload, in an overload.
@@ -51,4 +55,5 @@ The chosen rule has neither cost. An addition lasts for 2 s, and until the repla
 - **Voters would measure what the leader measures.** They miss the leader's upload, so their windows were up to three times too large on narrow links. Every validator therefore halves its window with each term.
 - **The service rule could expect just the smallest window.** With 160 KiB instead of 512, a leader with ten padders starved a participant for 59 s.
 - **A fixed target delay suits a starved machine.** The window then shrank for lateness that everyone had, and the service rule suspected the leader.
+- **Fourfold growth suffices for eight blocks per window.** With one block in flight, as on a fast local network, the budget then stayed at half of that block. The leader's own window may now grow sixteenfold.
 - **A small budget is harmless.** A batch of 4,000 transfers never fitted, so the window never grew. The leader now rebuilds a half-empty block with a larger budget.

@@ -160,8 +160,12 @@ impl Consensus {
         leader_delay: Duration,
     ) {
         let proposed_at = arrived_at.saturating_sub(leader_delay);
-        self.window
-            .record_block(view, header.payload_size as usize, proposed_at);
+        self.window.record_block(
+            view,
+            header.payload_size as usize,
+            proposed_at,
+            self.is_leader(),
+        );
         self.rate_cap.record_block(header, arrived_at);
         self.vote_times.record_vote(view, arrived_at);
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use saltmarsh_types::{Bitmap, Header, View, VoteKind};
 
 use super::Consensus;
-use crate::payloads::MIN_ADMITTED_BYTES;
 
 #[derive(Default)]
 pub(super) struct VoterWait {
@@ -95,7 +94,9 @@ impl Consensus {
         // A peer cannot recover a repeated proposal (E1) from votes, and its window may defer a larger payload (L6).
         header.view == view
             && !self.is_timestamp_refused(header, suspecting_peers)
-            && header.payload_size as usize <= MIN_ADMITTED_BYTES
+            && self
+                .window
+                .is_admitted_by_peers(header.payload_size as usize)
             && votes.all(|vote| vote.digest == digest)
     }
 

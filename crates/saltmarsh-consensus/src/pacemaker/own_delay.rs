@@ -8,7 +8,7 @@ use std::time::Duration;
 const PERIOD: Duration = Duration::from_secs(3);
 /// A leader's step builds and sends a block, which takes about this multiple of a voter's step.
 const EXTENSION_FACTOR: u32 = 3;
-/// It spans the steps of two blocks.
+/// An extension applies for this long beyond its own length, which spans the steps of two blocks.
 const EXTENSION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -42,7 +42,8 @@ impl OwnDelay {
         self.record_delay(now, lateness);
         let extension = lateness * EXTENSION_FACTOR;
         if extension >= self.get_extension(now) {
-            (self.extension, self.extension_ends_at) = (extension, now + EXTENSION_DURATION);
+            (self.extension, self.extension_ends_at) =
+                (extension, now + extension.min(PERIOD) + EXTENSION_DURATION);
         }
     }
 

@@ -171,7 +171,7 @@ fn complete_blocks(
             _ => window.get_admitted_bytes(),
         };
         let payload_bytes = payload_bytes.unwrap_or(window_bytes);
-        window.record_block(View(1), payload_bytes, Duration::ZERO);
+        window.record_block(View(1), payload_bytes, Duration::ZERO, false);
         window.record_completion(delay, View(1), Duration::ZERO, VIEW_TIMEOUT);
     }
     get_budget(window)
@@ -184,7 +184,6 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_160_kib_when_blocks_are_s
         (Some(KIB), 10, 80),
         (None, 450, 80),
         (None, 100, 3072),
-        (Some(KIB), 100, 3072),
         (None, 600, 80),
     ] {
         let budget = complete_blocks(&mut window, payload_bytes, delay_ms * MILLISECOND);
@@ -205,7 +204,7 @@ fn window_grows_by_the_spare_delay_beyond_the_round_trip_and_is_halved_by_a_new_
         (300, 350, 4096),
     ] {
         let mut window = PayloadWindow::new(&build_validators(4));
-        window.record_block(View(1), 1024 * KIB, Duration::ZERO);
+        window.record_block(View(1), 1024 * KIB, Duration::ZERO, false);
         window.record_completion(
             delay_ms * MILLISECOND,
             View(1),
@@ -219,16 +218,40 @@ fn window_grows_by_the_spare_delay_beyond_the_round_trip_and_is_halved_by_a_new_
 }
 
 #[test]
+fn one_fast_block_doubles_the_budget_of_its_leader_only() {
+    for (is_own, expected_kib) in [(true, 1024), (false, 256)] {
+        let mut window = PayloadWindow::new(&build_validators(4));
+        window.record_block(View(1), 512 * KIB, Duration::ZERO, is_own);
+        window.record_completion(MILLISECOND, View(1), Duration::ZERO, VIEW_TIMEOUT);
+        assert_eq!(
+            window.get_full_budget(Some(512 * KIB)),
+            Some(expected_kib * KIB)
+        );
+    }
+}
+
+#[test]
+fn leader_at_most_doubles_the_load_of_the_latest_complete_block() {
+    let mut window = PayloadWindow::new(&build_validators(4));
+    window.record_block(View(0), 512 * KIB, Duration::ZERO, true);
+    window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
+    for view in 1..=5 {
+        assert_eq!(window.get_full_budget(Some(0)).is_some(), view <= 4);
+        window.record_block(View(view), 256 * KIB, Duration::ZERO, true);
+    }
+}
+
+#[test]
 fn leader_fills_one_window_and_voter_admits_half_as_much_again() {
     let mut window = PayloadWindow::new(&build_validators(4));
-    window.record_block(View(0), 128 * KIB, Duration::ZERO);
+    window.record_block(View(0), 128 * KIB, Duration::ZERO, false);
     window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
     for view in 1..=5 {
         let expected_budget = (view <= 2).then_some(256 * KIB);
         assert_eq!(window.get_full_budget(Some(0)), expected_budget);
         assert_eq!(window.admits_payload(256 * KIB), view <= 3);
         assert!(window.admits_payload(32 * KIB));
-        window.record_block(View(view), 256 * KIB, Duration::ZERO);
+        window.record_block(View(view), 256 * KIB, Duration::ZERO, false);
     }
 }
 

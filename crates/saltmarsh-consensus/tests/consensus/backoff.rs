@@ -67,7 +67,7 @@ fn own_lateness_extends_own_timeouts_threefold_for_a_second() {
         (get_timeout_ms(&fixture), get_timeout(&fixture)),
         (600, 1050)
     );
-    fixture.advance_time(Duration::from_secs(1));
+    fixture.advance_time(Duration::from_millis(1300));
     fixture.run_step();
     assert_eq!(get_timeout(&fixture), 750);
 }
