@@ -30,6 +30,9 @@ With four validators, the slow one now keeps its own term, so the median transfe
 With 13 validators, corrupted messages and 0.5% of a core for 10 s, seeds 0 to 2 lost eight honest terms without the extension. They lost three with a factor of 1, and one with a factor of 2, 3 or 5.
 In that last case the leader's step was the first work after the onset, so no voter could have noticed anything.
 
+The extension first lasted for 1 s, so one of 3 s expired before it had an effect. It now lasts for its own length and 1 s. At 0.6% of a core and 5,000 transfers/s,
+which exceeds the capacity, six runs then lost four honest terms instead of ten.
+
 Two expected failures now pass: a slow disk and a faulty validator that lead in turn, and late voters that advertise slow clocks.
 
 ## Wrong guesses and rejected options
@@ -40,6 +43,25 @@ Two expected failures now pass: a slow disk and a faulty validator that lead in 
 - **Advertising the measured wait**, so that T follows what a quorum reports, was rejected on paper. A leader can delay a different third of the voters in each block.
 - **Resetting the backoff after a full wait** was rejected on paper too. A faulty leader could then keep T low in a network that needs the raise. Lowering the count by one
   still keeps T at 600 ms through an outage, where honest leaders are the majority.
+
+## Which other rules are needed
+
+Each was disabled in turn, for the tests of clocks, handovers and consecutive failures. All 20 passed each time, so three rules were also measured:
+`split-handover` and `consecutive-failures`, 13 validators, three seeds.
+
+| Rule | Without it | Decision |
+|---|---|---|
+| After a last block, the handover timer waits until a quorum has entered the term | No figure changed by more than 1%. With 31 validators, one of two seeds lost two honest terms. | Kept |
+| A late first proposal does not postpone the finalization timer | The p99 rose from 1,794 to 2,041 ms in one run, and each gap by about 0.1 s. | Kept |
+| A leader that nullifies is suspected | No change | Kept: it is one condition, and names a cause that operators can look up |
+| Timestamps ignore peers with overdue votes; they repeat the parent's after six failures | Not measured. Each covers for the other in the tests. | Kept |
+| A deferred vote starts no wait | Not measured | Kept: it bounds what a future timestamp gains |
+
+## Protocol version 5
+
+The scenarios now default to version 5. The existing tests stay on version 3, because each seed was chosen for an order of the leaders, which follows from the genesis.
+Under version 5, 40 of 49 such tests kept their result. Four expected failures passed, and one test met five faulty leaders. Of 58 attacks, only `censor-largest` exceeded a bound, with a p99 of 1.8 s.
+Three overload tests lost honest terms, mostly to the service rule. A new test checks the bounds that hold in any order, with three orders per attack.
 
 ## Open
 

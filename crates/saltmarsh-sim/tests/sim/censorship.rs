@@ -9,7 +9,8 @@ use saltmarsh_types::testing::build_transfer;
 
 /// Short terms let the faulty validators lead within a short run.
 fn run_scenario(arguments: &str) -> ScenarioReport {
-    let defaults = "scenario --validators 7 --onset-s 0 --term-duration-ms 3000";
+    let defaults =
+        "scenario --protocol-version 3 --validators 7 --onset-s 0 --term-duration-ms 3000";
     Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run()
 }
 

@@ -14,7 +14,8 @@ use saltmarsh_types::testing::{build_batch_id, build_key_rotation, derive_valida
 use saltmarsh_types::{Height, ValidatorId};
 
 fn run_scenario(arguments: &str) -> ScenarioReport {
-    let defaults = "scenario --validators 13 --onset-s 0 --transfers-per-s 500";
+    let defaults =
+        "scenario --protocol-version 3 --validators 13 --onset-s 0 --transfers-per-s 500";
     Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run()
 }
 

@@ -7,8 +7,7 @@ use saltmarsh_sim::{IngressFault, Scenario, ScenarioReport, SdkSummary};
 
 /// The default is the batch rate of the reference workload, in smaller batches.
 fn run_scenario(arguments: &str) -> (ScenarioReport, SdkSummary) {
-    let defaults =
-        "scenario --validators 13 --sdk-clients 200 --batch-size 2 --transfers-per-s 500";
+    let defaults = "scenario --protocol-version 3 --validators 13 --sdk-clients 200 --batch-size 2 --transfers-per-s 500";
     let report = Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run();
     assert_eq!(report.load.unacknowledged_count, 0, "{arguments}: {report}");
     let summary = report.load.sdk.clone().unwrap();

@@ -14,7 +14,8 @@ use saltmarsh_sim::{
 use saltmarsh_types::{Height, VoteKind};
 
 fn run_scenario(arguments: &str) -> ScenarioReport {
-    let defaults = "scenario --validators 13 --duration-s 30 --transfers-per-s 2000";
+    let defaults =
+        "scenario --protocol-version 3 --validators 13 --duration-s 30 --transfers-per-s 2000";
     Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run()
 }
 

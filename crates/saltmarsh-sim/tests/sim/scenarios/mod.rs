@@ -1,5 +1,6 @@
 //! Short scenarios on four regions. Latencies are in virtual time, so they are deterministic.
 
+mod latest_protocol;
 mod strict_bounds;
 
 use std::time::Duration;
@@ -8,9 +9,9 @@ use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 use saltmarsh_sim::{Attack, Scenario, ScenarioReport};
 
-/// `arguments` are those of the command line.
+/// `arguments` are those of the command line. Version 3 keeps the order of the leaders for which each seed was chosen.
 fn run_scenario(arguments: &str) -> ScenarioReport {
-    let defaults = "scenario --validators 13 --duration-s 20 --onset-s 3";
+    let defaults = "scenario --protocol-version 3 --validators 13 --duration-s 20 --onset-s 3";
     Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run()
 }
 
