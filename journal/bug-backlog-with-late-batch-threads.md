@@ -7,7 +7,5 @@ One term ended for `censorship` in each of 5 runs, and the slowest call took 12 
 
 **Cause**, by reading and not traced. The service clock allows for four late steps per delivery, and flow control needs more for a backlog.
 
-**Open.** No fix was attempted.
-
-**Test.** `backlog_with_late_batch_threads_replaces_no_honest_leader` is an expected failure. The simulator draws each step's lateness at random, and needs a higher limit:
-the term ended with 2 of 6 seeds at up to 1 s, and with none of 6 at up to 600 ms. The test uses those two seeds.
+**Fix.** [Flow control](flow-control.md) replaced the rules. The ingress now forwards such batches within its credit instead of offering them.
+The simulator's two failing seeds pass in `backlog_with_late_batch_threads_replaces_no_honest_leader`. The real processes were not run again.

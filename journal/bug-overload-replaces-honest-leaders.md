@@ -1,4 +1,4 @@
-# An overload replaces honest leaders (open)
+# An overload replaces honest leaders
 
 **Found by** an independent test of the network, by a model.
 
@@ -6,7 +6,4 @@
 
 **Cause.** Every validator sends a new leader its backlog at once. On a narrow link, that delays the votes, and the leader misses the expected service rate.
 
-**No fix.** [The attempts](bug-eased-tests.md#attempts-that-failed) either kept the defect or helped a censor.
-
-**Tests.** Expected to fail: `overload_on_narrow_links_replaces_no_honest_leader`, `flood_of_single_transfers_stays_within_the_bounds_for_120_s` and
-`late_votes_do_not_limit_the_payload_below_the_capacity`.
+**Fix.** [Flow control](flow-control.md), with the [payload window](payload-window.md) and the [timeout rules](timeout-rules.md). It remains open on links of 8 Mbit/s.

@@ -138,7 +138,6 @@ fn silent_leaders_stay_within_the_bounds_in_another_order() {
 
 /// With this genesis, faulty validators lead for nearly the whole run.
 #[test]
-#[should_panic(expected = "the latency exceeds its bounds")]
 fn censor_of_the_largest_participant_stays_within_the_bounds_under_the_latest_protocol() {
     assert_within_latency_bounds(
         "censor-largest --transfers-per-s 500 --duration-s 120 --protocol-version 5",
