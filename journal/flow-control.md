@@ -23,6 +23,8 @@ The roofline at the leader is a verification (1.2 µs), decoding and one hash ta
 The credit and the ingress limit both follow the cost that blocks took from this validator in 2T. A credit of only that cost doubles once per round trip, which by calculation takes
 3 s from 3.5 KB to 4 MB/s. So the credit is six times as large until a block omits a due batch.
 
+With 151 validators on real machines, one failed term then caused 18,000 refusals although the links had room. A new leader therefore has 8T before its backlog counts. That was not run there again.
+
 Refusals by a batch's age were rejected on paper: refused batches return every 400 ms, so each opening would admit the whole excess. The limit is an amount instead.
 
 Credits for duplicates per participant became one counter per peer. The halved rate after failed terms, and the rule against successors under heavy load, were deleted. Only the test of the halved rate itself needed them.

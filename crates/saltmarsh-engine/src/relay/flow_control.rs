@@ -41,6 +41,8 @@ pub(super) struct FlowControl {
     /// Whether the latest block omitted a batch that the leader should have received from here.
     has_leader_backlog: bool,
     load: Load,
+    /// Until then, a backlog may be that of a handover, and causes no saturation.
+    drain_deadline: Duration,
 }
 
 impl FlowControl {
@@ -74,7 +76,11 @@ impl FlowControl {
     }
 
     /// A new leader gets no more than its predecessor has carried, until a block shows that it has room.
-    pub fn handle_leader_change(&mut self) {
+    /// It has 8T to raise its window and drain the backlog, but a run of failed terms extends that at most every 16T.
+    pub fn handle_leader_change(&mut self, now: Duration, limits: RelayLimits) {
+        if self.load == Load::Normal || now >= self.drain_deadline + limits.retention() {
+            self.drain_deadline = now + limits.retention();
+        }
         self.has_leader_backlog = true;
         self.normal_chain_bytes /= 2.0;
     }
@@ -88,7 +94,9 @@ impl FlowControl {
             Load::Saturated(_) if pending_cost > limit / 2 => saturated,
             Load::Saturated(end) if now < end => self.load,
             _ if pending_cost <= limit => Load::Normal,
-            Load::Backlogged(time) if time + elapsed >= duration => saturated,
+            Load::Backlogged(time) if time + elapsed >= duration && now >= self.drain_deadline => {
+                saturated
+            }
             Load::Backlogged(time) => Load::Backlogged(time + elapsed),
             _ => Load::Backlogged(Duration::ZERO),
         };

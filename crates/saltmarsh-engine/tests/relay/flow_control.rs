@@ -84,3 +84,21 @@ fn backlog_of_a_failed_leader_causes_no_refusal_and_reaches_its_successor_in_par
     }
     assert_eq!(count_held_batches(&network, INGRESS), 0);
 }
+
+#[test]
+fn backlog_causes_no_refusal_for_8t_after_a_handover() {
+    let mut network = Network::new(16);
+    network.propose_honestly(400);
+    network.start_term(1);
+    for _ in 0..110 {
+        network.submit_batch(INGRESS, 0, 1000);
+    }
+    let refusals = [(); 14].map(|()| {
+        network.propose_honestly(400);
+        is_refused(&mut network, 0)
+    });
+    assert!(
+        !refusals[..11].contains(&true) && refusals[13],
+        "{refusals:?}"
+    );
+}
