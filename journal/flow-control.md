@@ -71,4 +71,23 @@ Copies in proportion to the chain's rate raised `censor-largest` from 1,526 to 2
 **Cost.** With 13 validators the guaranteed window is usually 80 KiB, so the first rule rarely applies at 10,000 transfers/s. `censor-largest` rose from 860 to 1,526 ms, `slow-censor` from 1,161 to 1,448,
 and the maximum of `censor-participants` is 2.1 s instead of about 1 s.
 
+With 151 validators and `--duration-s 12 --onset-s 2`, nothing got worse:
+
+| p99; maximum | `sustained-censor` | `slow-censor` | `censor-largest` |
+|---|---|---|---|
+| Before | 1,290; 2,390 | 1,381; 3,146 | 1,695; 1,718 |
+| After | 1,290; 2,100 | 1,333; 2,189 | 1,413; 1,692 |
+
 **Not built.** A short term for a leader with a lasting backlog would bound the imitation of a slow network. A validator's own send queue would be evidence that no leader can forge.
+
+## Goodput
+
+"Carried" is a rate with a p99 below 1,500 ms, unless stated. Refused batches return every 400 ms. No honest term failed.
+
+| Links, batches | Carried | Offered | Goodput | Smallest quarter's p99 |
+|---|---|---|---|---|
+| 100 Mbit/s, 40 transfers | 110,000, with a p99 of 8,330 | 220,000 | 111,200 | 1,264 |
+| 100 Mbit/s, singles | 4,500 | 9,000 | 6,700 | 984 |
+| 20 Mbit/s, 40 transfers | 16,000 | 38,000 | 19,500 | 2,454 |
+
+At 19,000 on 20 Mbit/s, two terms failed: the rules fire before so slight an overload shows in the validators' own backlogs.

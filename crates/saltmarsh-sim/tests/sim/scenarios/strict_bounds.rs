@@ -65,7 +65,6 @@ fn request_flood_stays_within_the_bytes_of_other_attacks() {
 }
 
 #[test]
-#[should_panic(expected = "times the bytes of an outage")]
 fn slow_censor_stays_within_the_bytes_of_other_attacks() {
     assert_bytes_within_bounds(&["slow-censor"]);
 }
