@@ -1,5 +1,7 @@
 # The client's dispatcher, and validators that return together
 
+[The client's streams](client-streams.md) replace the copies, hedges and C5 of this page.
+
 ## Problem
 
 In `mass_return`, 45 of 151 validators restart at 1,000 batches/s, and release 0.2.0 had a p99 of several seconds. Its

@@ -18,7 +18,7 @@
 //! - **C7 Pacing.** Batches that became late during an outage of the whole network are sent at the rate
 //!   at which they were submitted, so that new batches do not queue behind them.
 //!
-//! `journal/client-dispatch.md` has the measurements.
+//! `journal/client-dispatch.md` and `journal/client-streams.md` have the measurements.
 
 mod detector;
 mod dispatcher;
