@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use saltmarsh_consensus::{Effects, Recipient, Record, UnsyncedEffects};
+use saltmarsh_consensus::{Body, Effects, Recipient, Record, UnsyncedEffects};
 use saltmarsh_types::{Height, ValidatorIndex};
 
 use super::log_writer::{LogPosition, LogWriter};
@@ -66,10 +66,14 @@ impl UnsyncedSteps {
     }
 
     /// Drops the messages for the closed connection of `peer`, whose next one may be of another process.
+    /// Its votes and proposals stay, like those for all peers, so that every signed vote leaves the validator.
     pub fn discard_messages(&mut self, peer: ValidatorIndex) {
         for step in &mut self.0 {
             let messages = &mut step.effects.messages;
-            messages.retain(|(recipient, _)| *recipient != Recipient::Peer(peer));
+            messages.retain(|(recipient, message)| {
+                *recipient != Recipient::Peer(peer)
+                    || matches!(message.body, Body::Vote(_) | Body::Proposal(_))
+            });
         }
     }
 }
