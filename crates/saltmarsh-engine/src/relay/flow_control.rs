@@ -105,11 +105,15 @@ impl FlowControl {
         }
     }
 
-    /// Whether narrow links can explain this validator's backlog. An overload does not lower the chain's
-    /// rate, so they cannot if the leader carries less than half of the earlier load.
-    pub fn is_congested(&self) -> bool {
+    /// Whether full links can explain this validator's backlog: the window is small, or the chain carries twice
+    /// what the service rule requires. An overload does not lower the chain's rate, so links explain nothing if
+    /// the leader carries less than half of the earlier load.
+    pub fn is_congested(&self, limits: RelayLimits) -> bool {
+        let max_required_rate = limits.get_service_rate(0, MIN_FULL_BUDGET_BYTES, Duration::ZERO);
+        let is_busy =
+            self.get_chain_rate(limits.averaging_time()) >= 2 * max_required_rate.per_second;
         self.load != Load::Normal
-            && self.has_small_window
+            && (self.has_small_window || is_busy)
             && 2.0 * self.chain_bytes >= self.normal_chain_bytes
     }
 
