@@ -91,3 +91,17 @@ With 151 validators and `--duration-s 12 --onset-s 2`, nothing got worse:
 | 20 Mbit/s, 40 transfers | 16,000 | 38,000 | 19,500 | 2,454 |
 
 At 19,000 on 20 Mbit/s, two terms failed: the rules fire before so slight an overload shows in the validators' own backlogs.
+
+## Real processes
+
+Seven validators on emulated links of 100 Mbit/s got 8,000 singles/s for 15 s, on a shared machine, with one run per row. The links dropped packets from full queues, which the simulator does not model,
+and finality took up to 1.3 s although the window was large.
+
+| The rules' clock slows with an own backlog | Failed honest terms | Goodput | Normal latency after the overload |
+|---|---|---|---|
+| Behind a small window | 8 | 4,554 | 13 s |
+| Also while the chain carries over 1.7 MB/s | 1, by the latency rule for the heaviest participant | 5,499 | 10 s |
+| **And the latency rule pauses** | 0 | 5,506 | 8 s |
+
+In the last run, the smallest quarter's p99 was 1,666 ms. A batch's first refusal came after a p99 of 5.4 s, and the cause of that was not traced: the validator itself refuses at once.
+The leader's batch thread took 18 µs per single at this low rate, and the others' 6. The attacks with 151 validators above were run before these two changes.
