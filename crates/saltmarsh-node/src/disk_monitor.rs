@@ -79,7 +79,7 @@ impl DiskMonitor {
         ))
     }
 
-    /// Whether the consensus thread waits for the disk, and therefore sends no vote (D1).
+    /// Whether the WAL waits for the disk, so that no vote leaves (D1).
     pub fn is_wal_blocked(&self) -> bool {
         let operations = self.operations.lock();
         operations

@@ -210,6 +210,12 @@ impl NodeState {
         let problems = [
             invalid_tokens.map(|reason| (Readiness::InvalidAccessTokens, reason)),
             match self.is_recovering() {
+                // Steps continue beside a blocked sync, so the validator also finds itself behind its peers.
+                _ if self.disk.is_wal_blocked() && self.get_snapshot().is_some() => {
+                    let reason = self.describe_stall();
+                    let reason = reason.unwrap_or_else(|| self.describe_dependencies());
+                    Some((Readiness::Stalled, reason))
+                }
                 true => Some(self.describe_recovery()),
                 false => self
                     .describe_lag()
