@@ -74,6 +74,20 @@ limit on new backups, and the first has an earlier version of consensus.
 - Retries first went to any untried validator, and hedges drew two new backups per round. On an oversubscribed machine, handshakes then took about
   a third of the generator's time. Both are now limited, and generated certificates use P-256 instead of P-384. These three were not measured apart.
 
+## The generator
+
+Participants are divided among single-threaded runtimes, which schedule and submit their own batches. One quiet machine of 32 cores,
+commit 02f669c8, and **one run per row**, with a peak of 6, 5 and 2 s. The time includes the generator's reads and history.
+
+| Target | Clients | Offered/s | Attempts per batch | Generator µs per transfer | Its delay p99, ms | Acknowledgement p99, ms |
+|---|---|---|---|---|---|---|
+| S2 | 2,000 | 25,000 | 1.10 | 174 | 8.3 | 938 |
+| S5 | 2,000 | 40,000 | 1.09 | 128 | 8.7 | 1,558 |
+| S10 | 64 | 300,000 | 1.33 | 18 | 15 | 4,147 |
+
+The earlier S2 had 2.4 attempts, 423 µs and a delay of 6,174 ms, against slower validators. In the S10 row, validators carried 109,000/s and
+refused 94,000 attempts. A busy client misses the aim of 10 µs. No quiet profile shows why 2,000 clients cost so much more than 64.
+
 ## Interfaces
 
 One run each against a default devnet, on a shared machine, without LTO. Python called `UUID.__str__` and `Receipt.__new__` for each transfer.

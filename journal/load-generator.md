@@ -70,6 +70,8 @@ The largest participant was a wrong guess: with even participants the delay is s
 
 ## Open
 
+[The client's streams](client-streams.md) resolve the first, second and last of these.
+
 - The generator does not keep up at 25,000 singles/s. A new batch waits in the runtime's queue behind the SDK's work, so a cheaper submission
   path must come first. The machine was only 75% busy on average. Whether bursts or locks explain the rest was not measured.
 - At 300,000/s the one scheduling thread is itself late, after using 0.7 cores. It will need several threads, or one task per group of batches.
