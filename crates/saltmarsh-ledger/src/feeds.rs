@@ -13,7 +13,7 @@ use saltmarsh_types::{
     derive_head_salt_key,
 };
 
-use crate::references::LogSummaries;
+use crate::log_summaries::LogSummaries;
 use crate::registry::Registry;
 use crate::working_set::Slot;
 
@@ -45,15 +45,9 @@ impl BlockHeads {
 
     fn get_tree(&self) -> &SaltedTree<FeedHead> {
         self.tree.get_or_init(|| {
-            let first_participant = ParticipantId(self.feed_indexes.start.saturating_sub(1) as u32);
-            let mut logs = self.logs.range(first_participant..).peekable();
             let heads = self.feed_indexes.clone().map(|index| {
                 let participant = ParticipantId((index as u32).wrapping_sub(1));
-                let log = match participant {
-                    ParticipantId::AUTHORITY => self.logs.get(&participant),
-                    _ => logs.next_if(|log| *log.0 == participant).map(|log| log.1),
-                };
-                let log = log.copied().unwrap_or_default();
+                let log = self.logs.get_log(participant);
                 FeedHead {
                     participant,
                     feed_start: self.starts[index],

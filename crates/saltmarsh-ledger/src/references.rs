@@ -5,29 +5,14 @@
 //! reference is used twice without the signer's knowledge.
 
 use foldhash::HashMap;
-use rpds::RedBlackTreeMapSync;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    Batch, DecodeError, Encode, Guard, Height, MAX_PARTICIPANTS, Outcome, ParticipantId,
-    ProtocolRules, Reader, impl_struct_codec,
+    Batch, DecodeError, Encode, Height, MAX_PARTICIPANTS, Outcome, ParticipantId, ProtocolRules,
+    Reader,
 };
 
 use crate::guard_window::{BlockSegments, GuardWindow, Segment};
-
-/// The summary of one signer's reference log.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct ReferenceLog {
-    /// The log's length, and the height of its last entry.
-    pub end: Guard,
-    pub is_guard_required: bool,
-}
-
-impl_struct_codec!(ReferenceLog {
-    end,
-    is_guard_required
-});
-
-pub(crate) type LogSummaries = RedBlackTreeMapSync<ParticipantId, ReferenceLog>;
+use crate::log_summaries::{LogSummaries, ReferenceLog};
 
 /// All logs after one block. Clones share their contents.
 #[derive(Clone, Default)]
@@ -38,7 +23,7 @@ pub(crate) struct ReferenceLogs {
 
 impl ReferenceLogs {
     pub fn get_log(&self, signer: ParticipantId) -> ReferenceLog {
-        self.logs.get(&signer).copied().unwrap_or_default()
+        self.logs.get_log(signer)
     }
 
     pub fn summaries(&self) -> &LogSummaries {
@@ -46,12 +31,12 @@ impl ReferenceLogs {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.logs.is_empty()
+        self.logs.list_logs().next().is_none()
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
-        write_varint(output, self.logs.size() as u64);
-        for (signer, log) in &self.logs {
+        write_varint(output, self.logs.list_logs().count() as u64);
+        for (signer, log) in self.logs.list_logs() {
             signer.encode(output);
             log.encode(output);
         }
@@ -65,7 +50,7 @@ impl ReferenceLogs {
             return Ok(state);
         }
         for _ in 0..reader.read_count("reference log count", MAX_PARTICIPANTS + 1)? {
-            state.logs.insert_mut(reader.read()?, reader.read()?);
+            state.logs.set_log(reader.read()?, reader.read()?);
         }
         state.window = GuardWindow::decode(reader, rules)?;
         Ok(state)
@@ -150,7 +135,7 @@ impl<'a> GuardExecutor<'a> {
             } else if log == self.parent.get_log(signer) {
                 continue;
             }
-            state.logs.insert_mut(signer, log);
+            state.logs.set_log(signer, log);
         }
         state
             .window
