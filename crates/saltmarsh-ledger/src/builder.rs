@@ -4,8 +4,8 @@
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_crypto::{hash_bytes, parallel};
 use saltmarsh_types::{
-    Batch, Block, Digest, Header, Outcome, ParticipantId, SaltedTree, ValidatorSet, View,
-    decode_payload, derive_entry_salt_key, encode_payload, hash_receipts,
+    Batch, Block, Digest, EntryValues, Header, Outcome, ParticipantId, SaltedTree, ValidatorSet,
+    View, decode_payload, derive_entry_salt_key, encode_payload, hash_receipts,
 };
 
 use crate::admission::{PayloadChecker, is_governance, replaces_authority, verify_signatures};
@@ -58,7 +58,8 @@ impl Transition {
     pub fn complete_header(&mut self, header: &mut Header, batches: &[Batch]) -> MerkleTree {
         let entries = std::mem::take(&mut self.execution.entries);
         let (execution, salt_key) = (&self.execution, derive_entry_salt_key(&self.salt_seed));
-        let (receipts_tree, roots) = parallel::join(
+        let height = header.height;
+        let (receipts_tree, results) = parallel::join(
             size_of_val(entries.as_slice()),
             || {
                 set_receipt_fields(
@@ -70,10 +71,15 @@ impl Transition {
             },
             || {
                 let heads_root = execution.feeds.as_ref()?.compute_heads_root();
-                Some((SaltedTree::new(entries, salt_key).root(), heads_root))
+                let values = EntryValues::new(height, &entries, &salt_key);
+                Some((
+                    SaltedTree::new(entries, salt_key).root(),
+                    heads_root,
+                    values,
+                ))
             },
         );
-        (header.entries_root, header.heads_root) = roots.unwrap_or_default();
+        (header.entries_root, header.heads_root, self.entry_values) = results.unwrap_or_default();
         receipts_tree
     }
 }

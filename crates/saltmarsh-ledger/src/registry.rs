@@ -1,6 +1,6 @@
 //! The authority, the participants, their keys and suspensions, and the accounts' owners and restrictions.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use saltmarsh_crypto::PublicKey;
@@ -44,6 +44,15 @@ pub(crate) fn skip_ranges_below(ranges: &[OwnedRange], account: AccountId) -> &[
 pub(crate) struct Ownership {
     ranges: Arc<Vec<OwnedRange>>,
     account_count: u32,
+    /// Derived from `ranges` on first use.
+    buckets: Arc<OnceLock<RangeBuckets>>,
+}
+
+/// Divides the accounts into buckets of `2^shift`, of which most intersect at most two ranges.
+struct RangeBuckets {
+    shift: u32,
+    /// The index of the range that contains each bucket's first account.
+    first_indexes: Vec<u32>,
 }
 
 impl Ownership {
@@ -66,18 +75,42 @@ impl Ownership {
 
     /// Returns the owner of each of `accounts`, or the authority for one that does not exist.
     pub fn find_owners(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<ParticipantId> {
-        let get_owner = |range: OwnedRange| range.owner;
-        let find_owner = |account| {
-            self.find_range(account)
-                .map_or(ParticipantId::AUTHORITY, get_owner)
+        let buckets = self.buckets.get_or_init(|| self.build_buckets());
+        let find_owner = |account: AccountId| {
+            let first_index = *buckets
+                .first_indexes
+                .get(account.0 as usize >> buckets.shift)? as usize;
+            // Which of two ranges has the account is unpredictable, so this step has no branch.
+            let index = first_index + usize::from(self.ranges[first_index].end() <= account.0);
+            let range = self
+                .ranges
+                .get(index)
+                .filter(|range| range.contains(account));
+            Some(range.copied().or_else(|| self.find_range(account))?.owner)
         };
-        accounts.map(find_owner).collect()
+        let owners =
+            accounts.map(|account| find_owner(account).unwrap_or(ParticipantId::AUTHORITY));
+        owners.collect()
+    }
+
+    fn build_buckets(&self) -> RangeBuckets {
+        let mean_range_accounts = self.account_count as usize / self.ranges.len().max(1);
+        let shift = mean_range_accounts.max(1).ilog2();
+        let mut first_indexes = Vec::new();
+        for (range, index) in self.ranges.iter().zip(0..) {
+            first_indexes.resize((range.end() as usize).div_ceil(1 << shift), index);
+        }
+        RangeBuckets {
+            shift,
+            first_indexes,
+        }
     }
 
     pub fn append_accounts(&mut self, owner: ParticipantId, account_count: u32) {
         if account_count == 0 {
             return;
         }
+        self.buckets = Arc::default();
         let ranges = Arc::make_mut(&mut self.ranges);
         match ranges.last_mut() {
             Some(last) if last.owner == owner => last.account_count += account_count,
@@ -223,4 +256,26 @@ impl Registry {
 
 pub(crate) fn can_suspend(signer: ParticipantId, participant: ParticipantId) -> bool {
     signer == ParticipantId::AUTHORITY || signer.get_offline_key_owner() == Some(participant)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn owners_from_buckets_equal_those_from_a_search() {
+        let mut ownership = Ownership::default();
+        for (account_count, owner) in [0, 1, 1, 200, 3, 1, 2, 64, 64, 1, 500].into_iter().zip(0..) {
+            let parent = ownership.clone();
+            ownership.append_accounts(ParticipantId(owner), account_count);
+            for ownership in [&ownership, &parent] {
+                let accounts = (0..1100).chain([u32::MAX]).map(AccountId);
+                let expected = accounts.clone().map(|account| {
+                    let range = ownership.find_range(account);
+                    range.map_or(ParticipantId::AUTHORITY, |range| range.owner)
+                });
+                assert!(expected.eq(ownership.find_owners(accounts)));
+            }
+        }
+    }
 }

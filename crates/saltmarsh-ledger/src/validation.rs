@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use saltmarsh_crypto::{hash_bytes, parallel};
 use saltmarsh_types::{
-    Batch, Block, DecodeError, ExecutedBlock, Header, ValidatorSet, decode_payload_with_limit,
-    get_max_leader_state_bytes,
+    Batch, Block, DecodeError, EntryValues, ExecutedBlock, Header, ValidatorSet,
+    decode_payload_with_limit, derive_entry_salt_key, get_max_leader_state_bytes,
 };
 
 use crate::admission::{PayloadChecker, check_signatures};
@@ -148,8 +148,10 @@ impl Ledger {
                 &next_set.digest(),
             )?;
             let transition = self.execute_payload(&parent, header, &block.batches, next_set);
-            if transition.execution.outcomes != block.outcomes
-                || transition.entry_values != block.entry_values
+            let salt_key = derive_entry_salt_key(&transition.salt_seed);
+            let entry_values =
+                EntryValues::new(header.height, &transition.execution.entries, &salt_key);
+            if transition.execution.outcomes != block.outcomes || entry_values != block.entry_values
             {
                 return Err(InvalidBlock::OutcomeMismatch(header.height));
             }
