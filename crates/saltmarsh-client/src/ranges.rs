@@ -96,29 +96,54 @@ impl Client {
             min_height: self.get_read_height(),
             ..RangeQuery::default()
         };
-        match start {
-            RangeStart::Cursor(cursor) => query.cursor = Some(cursor),
-            RangeStart::TimeMs(time_ms) => query.from_time_ms = Some(time_ms),
-        }
         match end {
-            RangeEnd::Height(height) => query.to_height = Some(height),
-            RangeEnd::TimeMs(time_ms) => query.to_time_ms = Some(time_ms),
+            RangeEnd::Height(height) => {
+                (query.cursor, query.to_height) =
+                    (Some(Cursor::from_height(height.next())), Some(height));
+            }
+            RangeEnd::TimeMs(time_ms) => {
+                (query.from_time_ms, query.to_time_ms) = (Some(time_ms), Some(time_ms))
+            }
         }
-        let first = self.get_advancing_page(subject, query, None, end).await?;
-        let (mut pages, mut contents) = (vec![first.page], first.range);
-        let certified = Arc::new(contents.finalization().clone());
-        while !end.is_reached(&contents) {
-            (query.cursor, query.from_time_ms) = (Some(contents.cursors().end), None);
-            query.certified_height = Some(certified.header().height);
-            let next = self
-                .get_advancing_page(subject, query, Some(&certified), end)
-                .await?;
-            contents = contents
-                .append_page(&next.page)
-                .expect("the page verifies at the range's end");
-            pages.push(next.page);
-        }
-        let finalization = first.finalization.expect("the first request names none");
+        // The page that closes the range comes first, because validators soon discard heads and snapshots.
+        let closing = self.get_advancing_page(subject, query, None, end).await?;
+        let certified = Arc::new(closing.range.finalization().clone());
+        query.certified_height = Some(certified.header().height);
+        (query.cursor, query.from_time_ms) = match start {
+            RangeStart::Cursor(cursor) => (Some(cursor), None),
+            RangeStart::TimeMs(time_ms) => (None, Some(time_ms)),
+        };
+        let (mut pages, mut previous) = (Vec::new(), None::<VerifiedRange>);
+        let contents = loop {
+            let last_page = query.cursor.map(|cursor| RangePage {
+                cursor,
+                ..closing.page.clone()
+            });
+            let page = match last_page.filter(|page| {
+                certified
+                    .verify_page(page)
+                    .is_ok_and(|range| end.is_reached(&range))
+            }) {
+                Some(page) => page,
+                None => {
+                    self.get_advancing_page(subject, query, Some(&certified), end)
+                        .await?
+                        .page
+                }
+            };
+            let result = match previous {
+                Some(range) => range.append_page(&page),
+                None => certified.verify_page(&page),
+            };
+            let range = result.expect("the page has been verified from the range's end");
+            pages.push(page);
+            if end.is_reached(&range) {
+                break range;
+            }
+            (query.cursor, query.from_time_ms) = (Some(range.cursors().end), None);
+            previous = Some(range);
+        };
+        let finalization = closing.finalization.expect("the first request names none");
         Ok(CheckedRange {
             file: RangeProof {
                 finalization,

@@ -67,10 +67,12 @@ impl Feed {
         if should_wait {
             tokio::time::sleep_until(self.sources.next_request_at).await;
         }
+        // After a failure, the next request brings its own certificate.
+        let is_catching_up = std::mem::take(&mut self.sources.is_catching_up);
         let (client, cursor, started_at) = (&self.client, self.options.cursor, Instant::now());
         let is_probe = started_at >= self.sources.probe_at;
         let latest = client.shared.finality.get_latest_finalization();
-        let certified = latest.filter(|_| self.sources.is_catching_up);
+        let certified = latest.filter(|_| is_catching_up);
         let first_height = client.find_first_proven_cursor().map(|first| first.height);
         let query = RangeQuery {
             cursor: Some(cursor),

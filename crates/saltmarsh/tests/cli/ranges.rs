@@ -8,15 +8,17 @@ use std::time::{Duration, Instant};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{Request, Response};
-use saltmarsh_client::{Client, Feed, FeedOptions, ParticipantId};
+use saltmarsh_client::{Client, Feed, FeedOptions, ParticipantId, RangeEnd, RangeStart};
 use saltmarsh_types::testing::build_batch_id;
 use saltmarsh_types::{
-    Cursor, Decode, Encode, ProtocolVersion, RangeProof, UNRELEASED_VERSION_VARIABLE,
+    Cursor, Decode, Encode, Height, ProtocolVersion, RangeProof, RangeSubject,
+    UNRELEASED_VERSION_VARIABLE,
 };
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request};
+use crate::sdk::load_participant;
 use crate::support::{Network, TIMEOUT, build_command, collect_output, wait_until};
 use crate::version_5::{BALANCE, start_version_5_network};
 
@@ -236,4 +238,80 @@ async fn consumer_of_short_pages_gets_each_entry_once_and_paces_its_requests() {
         assert!(feed.next_page(true).await.unwrap().is_empty());
     }
     assert!(first_count >= 4 && started_at.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_download_of_many_pages_outlasts_the_heads_of_its_certificate() {
+    let network = Arc::new(start_version_5_network(1, 60_000));
+    let heights = send_payments(&network);
+    let observed_network = network.clone();
+    // Each page has one receipt. The first arrives after the validator has discarded 32 blocks' heads.
+    let forward = move |url, mut request: Request<Incoming>| {
+        let target = request.uri().path_and_query().unwrap().to_string();
+        if target.contains("cursor=0%3A0") {
+            let height = observed_network.get_gauge(0, "finalized_height");
+            tokio::task::block_in_place(|| observed_network.wait_for_height(height + 33));
+        }
+        *request.uri_mut() = target.replace("limit=10000", "limit=1").parse().unwrap();
+        forward_request(url, request, false)
+    };
+    let participant = connect_through_handler(&network, 1, forward).await;
+    let (start, end) = (
+        RangeStart::Cursor(Cursor::default()),
+        RangeEnd::Height(Height(heights[2])),
+    );
+    let subject = RangeSubject::Feed(ParticipantId(0));
+    let proof = participant
+        .client()
+        .get_range_proof(subject, start, end)
+        .await
+        .unwrap();
+    assert_eq!(proof.contents.pages().len(), 4);
+    fs::write(network.get_path("proof.bin"), proof.file).unwrap();
+    let report = network.get_json("verify proof.bin --genesis genesis.json --allow-rejected");
+    assert_eq!(list_heights(&report), heights);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_continues_with_proofs_after_the_upgrade_to_version_5() {
+    let mut network = Network::generate(1, |_| {});
+    network
+        .cluster
+        .set_variable(UNRELEASED_VERSION_VARIABLE, "1");
+    network.start_validators();
+    let pay = || {
+        network.get_json("transfer --from 0 --to 250 --amount 1")["height"]
+            .as_u64()
+            .unwrap()
+    };
+    let old_height = pay();
+    for arguments in [
+        "export validators",
+        "governance propose --protocol-version 5",
+        "governance approve proposal.json --administration-key administration/0.key",
+        "governance submit proposal.json approval-0.json",
+    ] {
+        let mut command = build_command(&network.get_path(""), arguments);
+        collect_output(command.env(UNRELEASED_VERSION_VARIABLE, "1")).assert_result(0, "");
+    }
+    let new_height = pay();
+    let participant = load_participant(&network, 0);
+    let mut feed = open_feed(participant.client());
+    assert_eq!(read_heights(&mut feed, 2).await, [old_height, new_height]);
+    let last_height = pay();
+    assert_eq!(read_heights(&mut feed, 1).await, [last_height]);
+
+    let first_height = participant
+        .client()
+        .find_first_proven_cursor()
+        .unwrap()
+        .height;
+    let prove_from = |height| {
+        network.run_command(&format!(
+            "proof feed 0 --from-height {height} --to-height {last_height}"
+        ))
+    };
+    prove_from(first_height.previous())
+        .assert_result(1, &format!("its proofs start at {first_height}:0"));
+    prove_from(first_height).assert_result(0, "in epoch 1");
 }
