@@ -58,3 +58,29 @@ A pause had gained nothing with one request per batch, because it could not merg
 The price is up to 4 ms for every request, but only while batches arrive more often than that. 8 ms would double the price for another 12 to 16%.
 
 The first sizing rule gave a validator one API thread per four cores. That was a wrong guess: tasks then move between cores, and wake-ups double or triple.
+
+## Whole networks, and the allocator
+
+These ran on a quiet machine of 32 cores, at 789f7c1d and with jemalloc on top of it. Times are µs of CPU per transfer of the network.
+The ingress cost is per single that the validator acknowledged.
+
+| Workload | Allocator | Goodput/s | p99, ms | Leader | Non-leader | Ingress cost | Peak RSS, MB |
+|---|---|---|---|---|---|---|---|
+| `peak_singles`, 13 validators, 10 s | System | 24,061 | 674 | 38.1 | 28.3 | 53.6 | 450 |
+| | jemalloc | 24,069 | 605 | 33.6 | 26.8 | 45.6 | 427 |
+| `signed_singles`, 4 s, overloaded | System, three runs | 44,196; 102,092; 110,297 | 4,701 to 6,443 | 50.8; 31.3; 25.6 | 43.6; 26.1; 15.2 | 80; 43; 43 | 582 to 901 |
+| | System, three API threads | 87,803 | 6,238 | 37.2 | 28.8 | 62.5 | 974 |
+| | jemalloc | 108,676 | 5,650 | 26.5 | 21.2 | 32.3 | 1,149 |
+| `reference`, 13 validators, 10 s | System | 9,914 | 672 | 7.6 | 6.1 | | 84 |
+| | jemalloc | 9,914 | 667 | 7.8 | 8.3 | | 94 |
+
+Each row without a list is one run. Three further runs of `signed_singles` with jemalloc exceeded the script's 60 s, at least two of them in the history check, and have no figures.
+One of them may have overlapped the last row.
+
+The system's allocator took 11 to 17% of the API thread's profile, because other threads free its batches. jemalloc saved 5 to 12% of a validator's time under `peak_singles`, in that one pair of runs.
+[Earlier](cost-per-transfer.md), at 10,000 transfers per second, it had gained nothing.
+
+**Both targets are missed.** The ingress cost is 46 µs, not 25. It includes forwarding, certificates, probes and the second attempts of 9% of the batches.
+Four validators carry about 110,000 singles per second, not 300,000. Every overloaded run had one failed term, and its batches waited mostly before their proposal.
+The leader's consensus thread takes 7.7 µs per single at best, which by itself limits the rate to 130,000. Whether the API thread is the next limit was not measured.
+The clients prefer the leader as their ingress: it acknowledged 60% of the batches in one run on a shared machine.
