@@ -4,6 +4,7 @@
 //! recorder's monotonic clock, so the clocks of validators do not affect them. Bulk data (transfers,
 //! outcomes, feed entries, proofs) is reduced to digests.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -175,6 +176,17 @@ pub enum Event {
     Batch(BatchInfo),
     Exchange(Box<Exchange>),
     End(RunEnd),
+    Stream(StreamSummary),
+}
+
+/// One request to `/v1/batches/stream`. Each of its batches has an [`Exchange`].
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct StreamSummary {
+    pub validator: u32,
+    /// By the name of the kind.
+    pub frame_counts: BTreeMap<String, u64>,
+    /// How the response contradicts itself, its request or its documented format.
+    pub problem: Option<String>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -190,6 +202,7 @@ pub struct Record {
     pub batches: Vec<BatchInfo>,
     /// Sorted by `end_us`.
     pub exchanges: Vec<Exchange>,
+    pub streams: Vec<StreamSummary>,
     /// Absent if the recorder was killed or still runs.
     pub end: Option<RunEnd>,
 }
@@ -204,12 +217,14 @@ impl Record {
             info,
             batches: Vec::new(),
             exchanges: Vec::new(),
+            streams: Vec::new(),
             end: None,
         };
         while record.end.is_none() {
             match Event::deserialize_reader(&mut reader) {
                 Ok(Event::Batch(batch)) => record.batches.push(batch),
                 Ok(Event::Exchange(exchange)) => record.exchanges.push(*exchange),
+                Ok(Event::Stream(stream)) => record.streams.push(stream),
                 Ok(Event::End(end)) => record.end = Some(end),
                 Err(_) if reader.fill_buf()?.is_empty() => break,
                 Err(error) => return Err(error).with_context(describe_error),

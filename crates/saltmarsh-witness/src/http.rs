@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use reqwest::{Certificate, Client};
+use reqwest::{Body, Certificate, Client, RequestBuilder, Response};
 use tokio::time::timeout;
 
-const MAX_BODY_BYTES: usize = 64 << 20;
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+const INTERACTIVE_HEAD_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub fn build_client(ca_pem: Option<&[u8]>) -> Result<Client> {
     let roots = ca_pem.map(Certificate::from_pem_bundle).transpose()?;
@@ -50,19 +51,7 @@ pub struct HttpResponse {
 }
 
 impl Endpoint {
-    /// Sends a POST request if `body` is present, and a GET request otherwise.
-    pub async fn send_request(
-        &self,
-        lane: Lane,
-        path: &str,
-        body: Option<Bytes>,
-    ) -> Result<HttpResponse> {
-        let (client, head_timeout) = match lane {
-            Lane::Interactive => (&self.interactive_client, Duration::from_millis(1500)),
-            Lane::Download | Lane::BinaryDownload => {
-                (&self.download_client, Duration::from_secs(5))
-            }
-        };
+    fn build_request(&self, client: &Client, path: &str, body: Option<Body>) -> RequestBuilder {
         let url = format!("{}{path}", self.url.trim_end_matches('/'));
         let mut request = match body {
             Some(body) => client
@@ -71,17 +60,38 @@ impl Endpoint {
                 .body(body),
             None => client.get(url),
         };
-        if matches!(lane, Lane::BinaryDownload) {
-            request = request.header("accept", "application/octet-stream");
-        }
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
         }
-        let mut response = timeout(
-            head_timeout,
-            request.timeout(Duration::from_secs(20)).send(),
-        )
-        .await??;
+        request.timeout(Duration::from_secs(20))
+    }
+
+    /// Sends a POST request in a new certificate session, and returns when the response starts.
+    pub async fn open_stream(&self, path: &str, body: Body) -> Result<Response> {
+        let request = self
+            .build_request(&self.interactive_client, path, Some(body))
+            .header("saltmarsh-certificate-session", rand::random::<u64>());
+        Ok(timeout(INTERACTIVE_HEAD_TIMEOUT, request.send()).await??)
+    }
+
+    /// Sends a POST request if `body` is present, and a GET request otherwise.
+    pub async fn send_request(
+        &self,
+        lane: Lane,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<HttpResponse> {
+        let (client, head_timeout) = match lane {
+            Lane::Interactive => (&self.interactive_client, INTERACTIVE_HEAD_TIMEOUT),
+            Lane::Download | Lane::BinaryDownload => {
+                (&self.download_client, Duration::from_secs(5))
+            }
+        };
+        let mut request = self.build_request(client, path, body.map(Body::from));
+        if matches!(lane, Lane::BinaryDownload) {
+            request = request.header("accept", "application/octet-stream");
+        }
+        let mut response = timeout(head_timeout, request.send()).await??;
         let head_height = response
             .headers()
             .get("saltmarsh-finalized-height")

@@ -14,7 +14,7 @@ use saltmarsh_witness::check::report::{Promise, Report};
 use saltmarsh_witness::check::{CheckOptions, check_record};
 use saltmarsh_witness::event::{
     BatchKind, BatchStatus, Exchange, Execution, ProofTarget, Record, Request, Response,
-    ValidatorBitmap,
+    StreamSummary, ValidatorBitmap,
 };
 use saltmarsh_witness::format::batch::{
     AUTHORITY_PARTICIPANT, Batch, BatchKey, INSUFFICIENT_FUNDS, SETTLED,
@@ -160,6 +160,17 @@ fn build_stalled_record(peers: &[u16]) -> Record {
         });
     }
     record
+}
+
+#[test]
+fn invalid_stream_violates_durability() {
+    let mut record = load_record();
+    record.streams.push(StreamSummary {
+        validator: 1,
+        frame_counts: [].into(),
+        problem: Some("batch 0 has a second answer".into()),
+    });
+    assert_violation(&record, Promise::Durability, "a second answer");
 }
 
 #[test]

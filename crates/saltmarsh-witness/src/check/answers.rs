@@ -7,7 +7,7 @@ use super::replay::Ledger;
 use super::report::{Promise, Report};
 use crate::event::{
     BatchInfo, BatchKind, BatchStatus, Exchange, ProofSummary, ProofTarget, Record, Request,
-    Response,
+    Response, StreamSummary,
 };
 use crate::format::Digest;
 use crate::format::batch::BatchKey;
@@ -68,6 +68,16 @@ pub fn check_answers(record: &Record, ledger: &Ledger, report: &mut Report) {
         {
             checker.check_admission(batch);
         }
+    }
+    for StreamSummary {
+        validator, problem, ..
+    } in &record.streams
+    {
+        report.check_condition(
+            Promise::Durability,
+            problem.is_none() || record.info.byzantine_validators.contains(validator),
+            || format!("validator {validator}, invalid stream: {problem:?}"),
+        );
     }
     // An incomplete record lacks the last batches that were sent.
     if record.end.is_some() {

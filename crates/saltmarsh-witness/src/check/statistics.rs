@@ -53,10 +53,22 @@ pub fn describe_coverage(record: &Record, ledger: &Ledger) -> Vec<String> {
         };
         *counts.entry(name).or_default() += 1;
     }
+    let mut frame_counts = BTreeMap::<&str, u64>::new();
+    for (name, count) in record
+        .streams
+        .iter()
+        .flat_map(|stream| &stream.frame_counts)
+    {
+        *frame_counts.entry(name).or_default() += count;
+    }
     vec![
         format!("batches (executed, built): {batch_counts:?}"),
         format!("responses: {response_counts:?}"),
         format!("errors: {error_counts:?}"),
+        format!(
+            "frames of {} streams: {frame_counts:?}",
+            record.streams.len()
+        ),
     ]
 }
 

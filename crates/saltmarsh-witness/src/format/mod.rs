@@ -1,5 +1,6 @@
 //! The formats of `docs/proof-format.md`. Only Falcon-512 signatures can be verified.
 
+pub mod acknowledgement;
 pub mod batch;
 pub mod block;
 pub mod codec;

@@ -158,7 +158,7 @@ fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims
     Ok(claims)
 }
 
-fn read_siblings(reader: &mut Reader) -> Result<Vec<Digest>> {
+pub fn read_siblings(reader: &mut Reader) -> Result<Vec<Digest>> {
     reader.read_list(1 << 23, Reader::read_array)
 }
 

@@ -7,6 +7,8 @@ mod guards;
 mod reads;
 mod responses;
 mod session;
+mod stream_request;
+mod stream_response;
 mod submit;
 mod traffic;
 

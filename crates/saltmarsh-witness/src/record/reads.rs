@@ -82,7 +82,7 @@ async fn send_random_request(submitter: Arc<Submitter>, validator: u32, mut rng:
     let account = session.traffic.sample_account(&mut rng);
     let request = match rng.random_range(0..1000) {
         0..100 => {
-            submitter.submit_batch(validator, &batch).await;
+            submitter.submit_batch(validator, &batch, &mut rng).await;
             return;
         }
         100..250 => Request::BatchStatus { key, digest },

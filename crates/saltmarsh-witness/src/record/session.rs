@@ -1,4 +1,4 @@
-//! The state that all recording tasks share, and the one path by which a request is sent and recorded.
+//! The state that all recording tasks share, and the path by which a single request is sent and recorded.
 //!
 //! `start_us` is taken before a request is sent and `end_us` after its response has arrived, so
 //! `a.end_us < b.start_us` implies that the validator answered `a` before it received `b`.
@@ -27,7 +27,7 @@ const MAX_CACHED_HEADERS: usize = 4096;
 /// How long a request waits for another task's download of the same certificate.
 const SHARED_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a validator may hold a request before the recorder tries another validator.
-const WAIT_MS: u64 = 2500;
+pub const WAIT_MS: u64 = 2500;
 
 /// The result of the latest status request to one validator.
 #[derive(Clone, Copy, Default)]
@@ -38,9 +38,9 @@ pub struct Health {
 }
 
 #[derive(Default, Deserialize)]
-struct CommonFields {
-    finalized_height: Option<u64>,
-    code: Option<String>,
+pub struct CommonFields {
+    pub finalized_height: Option<u64>,
+    pub code: Option<String>,
 }
 
 pub struct Session {
@@ -148,10 +148,6 @@ impl Session {
             let fields: CommonFields = serde_json::from_slice(&http.body).unwrap_or_default();
             exchange.head_height = http.head_height;
             exchange.finalized_height = fields.finalized_height.or(http.head_height);
-            if self.is_honest(validator) {
-                self.max_height
-                    .fetch_max(exchange.finalized_height.unwrap_or(0), Ordering::Relaxed);
-            }
             exchange.response = if http.is_success {
                 parse_response(self, validator, request, &http.body)
                     .await
@@ -163,9 +159,29 @@ impl Session {
                 )
             };
         }
+        self.record_exchange(&exchange).await;
+        exchange
+    }
+
+    pub async fn record_exchange(&self, exchange: &Exchange) {
+        if self.is_honest(exchange.validator) {
+            self.max_height
+                .fetch_max(exchange.finalized_height.unwrap_or(0), Ordering::Relaxed);
+        }
         self.record_event(Event::Exchange(Box::new(exchange.clone())))
             .await;
-        exchange
+    }
+
+    /// Returns the certified header, or `None` if `validator` does not supply the set of its epoch.
+    pub async fn verify_finalization(
+        &self,
+        bytes: &[u8],
+        validator: u32,
+    ) -> Result<Option<Header>> {
+        let epoch = Header::decode(&mut Reader { remaining: bytes })?.epoch;
+        let set = self.network.fetch_validator_set(epoch, validator).await?;
+        set.map(|set| Reader::decode_all(bytes, |reader| set.verify_finalization(reader)))
+            .transpose()
     }
 
     /// Returns the header at `height` after verifying its finalization, once for all callers.
@@ -191,16 +207,9 @@ impl Session {
             && let Ok(bytes) = self.network.endpoints[validator as usize]
                 .download_body(&format!("/v1/finalizations/{height}"))
                 .await
-            && let header = Header::decode(&mut Reader { remaining: &bytes })?
-            && header.height == height
-            && let Some(set) = self
-                .network
-                .fetch_validator_set(header.epoch, validator)
-                .await?
+            && Header::decode(&mut Reader { remaining: &bytes })?.height == height
         {
-            *cached_header = Some(Reader::decode_all(&bytes, |reader| {
-                set.verify_finalization(reader)
-            })?);
+            *cached_header = self.verify_finalization(&bytes, validator).await?;
         }
         Ok(cached_header.clone())
     }

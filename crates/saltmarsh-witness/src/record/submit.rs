@@ -10,10 +10,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
-use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Duration, sleep, sleep_until};
 
 use super::session::Session;
+use super::stream_request::send_streams;
+use super::stream_response::StreamedBatch;
 use super::traffic::{LoadKind, SignedBatch, sample_rate_factor};
 use crate::event::{BatchInfo, BatchKind, BatchStatus, Event, Exchange, Request, Response};
 
@@ -31,14 +34,25 @@ struct ResolvedBatches {
 }
 
 pub struct Submitter {
-    pub session: Session,
+    pub session: Arc<Session>,
+    /// Indexed by validator ID.
+    stream_queues: Vec<UnboundedSender<StreamedBatch>>,
     in_flight_permits: Arc<Semaphore>,
     resolved: Mutex<ResolvedBatches>,
 }
 
 impl Submitter {
     pub fn new(session: Session) -> Self {
+        let session = Arc::new(session);
+        let start_streams = |validator| {
+            let (sender, queue) = unbounded_channel();
+            tokio::spawn(send_streams(Arc::clone(&session), validator, queue));
+            sender
+        };
         Self {
+            stream_queues: (0..session.network.endpoints.len() as u32)
+                .map(start_streams)
+                .collect(),
             session,
             in_flight_permits: Arc::new(Semaphore::new(MAX_IN_FLIGHT_BATCHES)),
             resolved: Mutex::default(),
@@ -100,7 +114,24 @@ impl Submitter {
         }
     }
 
-    pub async fn submit_batch(&self, validator: u32, batch: &SignedBatch) -> Exchange {
+    /// Uses a stream or a single request, with equal probability.
+    pub async fn submit_batch(
+        &self,
+        validator: u32,
+        batch: &SignedBatch,
+        rng: &mut impl Rng,
+    ) -> Exchange {
+        if rng.random() {
+            let (result_sender, result) = oneshot::channel();
+            let _ = self.stream_queues[validator as usize].send(StreamedBatch {
+                batch: batch.clone(),
+                start_us: self.session.get_elapsed_us(),
+                result_sender,
+            });
+            if let Ok(exchange) = result.await {
+                return exchange;
+            }
+        }
         let BatchInfo { key, digest, .. } = batch.info;
         self.session
             .send_request(
@@ -126,7 +157,7 @@ impl Submitter {
                     .send_request(validator, Request::BatchStatus { key, digest }, 0, None)
                     .await
             } else {
-                self.submit_batch(validator, &batch).await
+                self.submit_batch(validator, &batch, &mut rng).await
             };
             let is_honest = self.session.is_honest(validator);
             let is_terminal = match exchange.response {
