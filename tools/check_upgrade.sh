@@ -14,7 +14,7 @@
 #   mixed      They are replaced one at a time, and all are killed again around the version change.
 #   payments   Instead of the load, the old program pays one file and is killed during another. They are
 #              migrated and finished, and the old program then refuses them.
-#   rolling    Only from 0.3.0 or 0.4.0, instead of mixed. They are replaced one at a time while finality continues.
+#   rolling    Only from 0.3.0 or 0.4.0, instead of mixed. They are replaced one at a time while the old and the new client pay.
 #              The last one is replaced after the version change, if there is one, and the old client then still pays.
 #
 # The directory of OLD_PROGRAM must contain its saltmarsh-bench, and that of NEW_PROGRAM its
@@ -212,12 +212,21 @@ stop_old_validators() {
     control_validators "$old_program" kill all
 }
 
+pay_with_both_clients() {
+    local program
+    for program in "$old_program" "$new_program"; do
+        SALTMARSH_STATE_DIRECTORY=$(mktemp -d -p "$PWD") run_logged "$program" transfer --from 0 --to 4000 --amount 1
+    done
+}
+
 # Validator 6 keeps the old program.
 replace_validators_in_turn() {
     local validator
+    pay_with_both_clients
     for validator in {0..5}; do
         control_validators "$old_program" stop "$validator"
         start_new_validators "$validator"
+        pay_with_both_clients
         wait_until_all_vote
         wait_for_increase 6 finalized_height 3
     done
