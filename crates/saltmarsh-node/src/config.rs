@@ -189,6 +189,16 @@ pub struct CatchUpConfig {
 }
 
 impl CatchUpConfig {
+    /// What releases 0.2.0 to 0.4.0 wrote into each new file. No operator has chosen these rates.
+    const FORMER_DEFAULTS: Self = Self {
+        download_bytes_per_s: Some(48 << 20),
+        backfill_bytes_per_s: Some(4 << 20),
+        upload_bytes_per_s: Some(4 << 20),
+        serve_peer_bytes_per_s: Some(256 << 10),
+        serve_shared_bytes_per_s: Some(6 << 20),
+        serve_total_bytes_per_s: Some(768 << 20),
+    };
+
     /// Returns the synchronizer's settings in a network of `validator_count` validators.
     pub(crate) fn to_sync_config(&self, validator_count: usize) -> SyncConfig {
         let mut config = SyncConfig::default();
@@ -270,6 +280,9 @@ impl NodeConfig {
     /// Reads and validates the file at `path`. Every path in the result is absolute.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
+        if config.catch_up == CatchUpConfig::FORMER_DEFAULTS {
+            config.catch_up = CatchUpConfig::default();
+        }
         config
             .validate()
             .map_err(|error| NodeError::from_invalid_file(path, error))?;

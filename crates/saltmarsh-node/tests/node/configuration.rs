@@ -59,6 +59,28 @@ fn invalid_configuration_names_the_file_and_the_key() {
 }
 
 #[test]
+fn catch_up_rates_that_an_earlier_release_generated_are_not_fixed() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("node.toml");
+    let load_upload_rate = |text: &str| {
+        fs::write(&path, text).unwrap();
+        NodeConfig::load(&path).unwrap().catch_up.upload_bytes_per_s
+    };
+    let generated = "[catch_up]
+        download_bytes_per_s = 50331648
+        backfill_bytes_per_s = 4194304
+        upload_bytes_per_s = 4194304
+        serve_peer_bytes_per_s = 262144
+        serve_shared_bytes_per_s = 6291456
+        serve_total_bytes_per_s = 805306368";
+    assert_eq!(load_upload_rate(generated), None);
+    let edited = generated.replace("50331648", "10000000");
+    assert_eq!(load_upload_rate(&edited), Some(4 << 20));
+    let chosen = "catch_up.upload_bytes_per_s = 4194304";
+    assert_eq!(load_upload_rate(chosen), Some(4 << 20));
+}
+
+#[test]
 fn documented_configuration_shows_the_defaults() {
     let (_, example) = include_str!("../../../../docs/node.md")
         .split_once("```toml")
