@@ -8,6 +8,7 @@ mod forks;
 mod messages;
 mod newer_formats;
 mod pruning;
+mod random_faults;
 mod rates;
 mod rejoin;
 mod restarts;
