@@ -5,7 +5,9 @@ use std::fs;
 use saltmarsh_types::{ProtocolVersion, UNRELEASED_VERSION_VARIABLE};
 use serde_json::{Value, json};
 
-use crate::support::{Network, build_command, collect_output};
+use crate::support::{
+    INITIAL_BALANCE, Network, Output, TIMEOUT, build_command, collect_output, wait_until,
+};
 
 pub const BALANCE: u64 = 100_000_000;
 const BANK_B: &str = "--config participants/1.toml";
@@ -186,4 +188,69 @@ fn version_4_refuses_options_and_restrictions() {
     ] {
         network.run_command(arguments).assert_result(1, expected);
     }
+}
+
+/// Returns the output of `authority submit` for a new proposal of `action`.
+fn submit_proposal(network: &Network, name: &str, action: &str) -> Output {
+    let key = "--authority-key authority.key";
+    for arguments in [
+        format!("authority propose {action} -o {name}.json"),
+        format!("authority approve {name}.json {key} -o {name}-approval.json"),
+    ] {
+        network
+            .run_command(&arguments)
+            .assert_result(0, "freezing of account");
+    }
+    network.run_command(&format!(
+        "authority submit {name}.json {name}-approval.json"
+    ))
+}
+
+#[test]
+fn proposals_of_the_authority_freeze_and_unfreeze_an_account() {
+    let network = start_version_5_network(1, 60_000);
+    let payment = "--from 0 --to 250 --amount 1";
+    submit_proposal(&network, "freeze", "freeze --account 250").assert_result(0, "settled");
+    assert_outcome(&network, payment, "payee_blocked");
+    submit_proposal(&network, "unfreeze", "unfreeze --account 250").assert_result(0, "settled");
+    // The repetition reports the first execution, and does not freeze the account again.
+    network
+        .run_command("authority submit freeze.json freeze-approval.json")
+        .assert_result(0, "settled");
+    assert_outcome(&network, payment, "settled");
+    submit_proposal(&network, "unknown", "freeze --account 1000")
+        .assert_result(3, "unknown_account");
+    submit_proposal(&Network::start(1), "early", "freeze --account 250")
+        .assert_result(1, "needs protocol_version 5");
+}
+
+/// The others have pruned their blocks, so validator 3 installs a snapshot. Its vote is then needed.
+#[test]
+fn validator_keeps_the_restrictions_and_the_references_of_a_snapshot() {
+    let mut network = Network::generate(4, |spec| {
+        spec.protocol_version = ProtocolVersion::V5;
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
+    });
+    network.start_validators();
+    network.cluster.kill_validator(3);
+    network.get_json(&format!("account freeze 1 {AUTHORITY}"));
+    network.get_json(&format!("account set-status 250 closed {BANK_B}"));
+    let group = "--from 0 --to 251 --amount 5 --reference PAY --link 0:250:1:FEE";
+    let height = &assert_outcome(&network, group, "linked_failed")["height"];
+    for index in 0..3 {
+        let feed = format!("feed --cursor {height} --validator {index}");
+        wait_until(|| network.run_command(&feed).stderr.contains("history_pruned"));
+    }
+    network.cluster.start_validator(3).unwrap();
+    network.cluster.wait_until_ready(TIMEOUT).unwrap();
+    network.cluster.kill_validator(0);
+    assert_outcome(&network, "--from 1 --to 251 --amount 1", "payer_blocked");
+    let retry = format!("{group} --retry-rejected");
+    let report = assert_outcome(&network, &retry, "linked_failed");
+    assert_eq!(report["linked"][0]["outcome"], "payee_closed");
+    network.get_json(&format!("account set-status 250 open {BANK_B}"));
+    assert_outcome(&network, &retry, "settled");
+    assert_eq!(network.get_balance(0), INITIAL_BALANCE - 6);
 }

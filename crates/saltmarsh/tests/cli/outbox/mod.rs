@@ -16,6 +16,7 @@ mod restarts;
 pub mod reversals;
 mod stalls;
 mod suspension;
+mod version_5_upgrade;
 
 use std::collections::BTreeMap;
 use std::fs;
