@@ -28,18 +28,39 @@ The other was a gap whose count was only in `position`, which any repair can low
 2. An import counts only if the scan found it in the log.
 3. Recording a gap sets `confirmed` to the count on which the validators agree. Only that count closes the gap.
 4. A read from one validator stops at pruned blocks. Only a matching count or a repair moves the position above them.
-5. A synchronization returns the height and count that it reached. A query's own snapshot must reach both, with no longer gap.
+5. A synchronization returns the height and count that it reached. A query's own snapshot must have that count at that height, or a later confirmed one, and no longer gap.
 
 The format of the record is unchanged. A gap of release 0.4.0 is counted by one repair before it can close.
 
 **Cost, not measured.** After pruned blocks, the retained ones are read from `confirmation_count` validators. A record with a gap read them
 twice before, and now once. A record without one read them from one validator. A repair keeps 16 bytes per scanned payment.
 
-**Limit.** Rule 5 compares counts at different heights. A query can still miss a payment if four things coincide. The record is replaced during the query,
-a validator omits that payment from the rebuild, a later payment offsets it, and the query precedes the rebuild's own count. No test reproduces that.
-The guard of a payment has no such limit, because the chain compares it at its own height.
-
 **Rejected.** Identifying a restored file by its inode fails when inodes are reused. An exact count for each query would read every summary of the record.
+
+## Three faults that a second review reproduced
+
+Each test failed before its change. The first is in `repairs.rs`, and the others are in `mixed_records.rs`.
+
+| Sequence | Result | Test |
+|---|---|---|
+| Another process rebuilds the record during a query. A validator omits one payment, and supplies a later one. | Rule 5 first compared counts at different heights. **The query missed a settled payment.** | `a_later_payment_does_not_offset_one_that_a_rebuilt_record_omits` |
+| After a reversal without a restart record, the record imports payments of the new chain, below its old tip. | The rollback stopped at those. **It reported a reversed payment as settled, and missed one of the new chain.** | `removes_a_reversed_payment_below_imports_of_the_current_chain` |
+| A rollback removes an import that had no reference. | It subtracted the import from the confirmed count, so each later repair failed with `IncompleteFeed`. | `pays_after_the_reversal_of_an_imported_transfer_without_a_reference` |
+
+**Queries.** The history keeps the last end of the log that several validators have stated. A query compares its count at exactly that height.
+If the record's position is above that end and unconfirmed, the query reads the end again. That costs one request, and no scan of the record.
+
+**Rollbacks.** A block of the current chain covers the lower ones only if the record has one chain. Every writer adds its tips, so a record with blocks
+of the new chain has a tip that is not reversed. Such a record now compares all of its blocks, and reads the feed from the start.
+A record whose tips surround the fork takes the same slow path, because it looks alike. Block times cannot tell the two apart, since a restart can set the time back.
+
+**Imports.** The record does not show whether a count includes an import. A rollback across an import therefore returns to the start of the log, whose count is 0.
+
+**Limits, reasoned and not reproduced.** A rollback can still keep a reversed payment in three cases:
+
+- The record has blocks of two chains that were both reversed, and no outbox has used it between those reversals.
+- An outbox that has outlived the reversal writes again during the rollback, with unchanged tips.
+- The record has two chains, block time was constant, and the payment's block is pruned.
 
 ## The failure of a test under load
 

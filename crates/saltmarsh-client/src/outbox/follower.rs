@@ -227,6 +227,13 @@ impl Follower {
                 .await?;
             self.complete_log(target, state).await?
         };
+        if target == SyncTarget::ConfirmedLatest {
+            let update = self.access_history(move |history, _| {
+                history.set_confirmed_end(end);
+                Ok(())
+            });
+            update.await?;
+        }
         self.has_synchronized.store(true, Ordering::Relaxed);
         // Only a caller needs the search of a gap, and its error.
         if matches!(target, SyncTarget::Latest(_)) {

@@ -33,6 +33,8 @@ pub(super) struct Lookup {
     pub results: Vec<Vec<PaymentReceipt>>,
     pub metadata: Metadata,
     pub guard: Guard,
+    /// See [`Extent::counted_height`].
+    pub counted_height: Height,
     /// That of the record. `guard` also covers the payments in memory.
     pub progress: Progress,
     /// See [`KnownAnchors::unproven_height`].
@@ -45,14 +47,16 @@ pub(super) struct Lookup {
 #[derive(Clone, Copy)]
 pub(super) struct Extent {
     pub guard: Guard,
+    /// Up to this height, a count of the chain shows that no validator has omitted a payment.
+    pub counted_height: Height,
     /// The last height at which the history can lack payments, or have reversed ones, or 0.
     pub gap_end: Height,
 }
 
 impl Extent {
-    /// Whether it has the height of `end`, and no fewer payments.
+    /// Whether it has every payment up to `end`.
     pub fn reaches(&self, end: Guard) -> bool {
-        self.guard.height >= end.height && self.guard.reference_count >= end.reference_count
+        self.counted_height >= end.height && self.guard.reference_count >= end.reference_count
     }
 
     /// Fails if its gap is longer than that of `expected`, which the caller relies on.
@@ -68,6 +72,7 @@ impl Lookup {
     pub fn get_extent(&self) -> Extent {
         Extent {
             guard: self.guard,
+            counted_height: self.counted_height,
             gap_end: self.progress.gap_end.max(self.unproven_height),
         }
     }
@@ -94,6 +99,8 @@ struct View {
     complete_height: Height,
     /// The last guard that the chain accepted.
     accepted_guard: Guard,
+    /// The last end of the log that several validators have stated.
+    confirmed_end: Guard,
     /// The record's salt and number of imports when it last had all of them.
     complete_imports: Option<([u8; 32], usize)>,
 }
@@ -123,6 +130,29 @@ impl View {
         Ok(snapshot)
     }
 
+    /// Returns what a record with `progress` and the payments in memory cover together.
+    fn compute_extent(&self, progress: &Progress, log_start: Height) -> Extent {
+        let (stored, sizes, end) = (
+            progress.position,
+            self.get_block_sizes(),
+            self.confirmed_end,
+        );
+        let height = match stored.height >= self.base_height {
+            true => stored.height.max(self.complete_height),
+            false => stored.height,
+        };
+        // Both counts are of one height, so that no later payment offsets an omitted one.
+        let has_end = (stored.height..=height).contains(&end.height)
+            && advance_position(stored, end.height, log_start, &sizes).reference_count
+                >= end.reference_count;
+        let end_height = if has_end { end.height } else { Height(0) };
+        Extent {
+            guard: advance_position(stored, height, log_start, &sizes),
+            counted_height: progress.confirmed.height.max(end_height),
+            gap_end: progress.gap_end,
+        }
+    }
+
     fn get_block_sizes(&self) -> BTreeMap<Height, u64> {
         self.blocks
             .iter()
@@ -141,6 +171,7 @@ impl History {
             base_height: Height(0),
             complete_height: Height(0),
             accepted_guard: Guard::default(),
+            confirmed_end: Guard::default(),
             complete_imports: None,
         };
         view.read_record(&[])?;
@@ -184,10 +215,12 @@ impl History {
                 found
             }));
         }
-        let (sizes, known_height) = (view.get_block_sizes(), self.anchors.lock().unproven_height);
+        let extent = view.compute_extent(&progress, log_start);
+        let known_height = self.anchors.lock().unproven_height;
         Ok(Lookup {
             results,
-            guard: advance_position(progress.position, view.complete_height, log_start, &sizes),
+            guard: extent.guard,
+            counted_height: extent.counted_height,
             progress,
             unproven_height: known_height.max(snapshot.metadata.unproven_height),
             salt: snapshot.salt,
@@ -272,6 +305,10 @@ impl History {
             view.complete_height = view.complete_height.max(end.height);
         }
         Ok(is_complete)
+    }
+
+    pub fn set_confirmed_end(&self, end: Guard) {
+        self.view.lock().confirmed_end = end;
     }
 
     pub fn count_unsaved_references(&self) -> usize {
@@ -372,13 +409,18 @@ impl History {
         log_start: Height,
     ) -> Result<(), OutboxError> {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.apply_restarts(restarts, reversed_height, &anchors, log_start)?;
+        writer.apply_restarts(
+            restarts,
+            reversed_height,
+            &anchors,
+            &self.read_log_bounds(log_start)?,
+        )?;
         self.reset_view()
     }
 
     pub fn remove_blocks(&self, rollback: &Rollback, log_start: Height) -> Result<(), OutboxError> {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.remove_blocks(rollback, &anchors, log_start)?;
+        writer.remove_blocks(rollback, &anchors, &self.read_log_bounds(log_start)?)?;
         self.reset_view()
     }
 }

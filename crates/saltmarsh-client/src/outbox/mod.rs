@@ -82,6 +82,7 @@ impl RecordStatus {
                 height: self.height,
                 reference_count: self.reference_count,
             },
+            counted_height: self.height,
             gap_end: self.gap_end.unwrap_or_default(),
         }
     }

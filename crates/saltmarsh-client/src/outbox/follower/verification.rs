@@ -221,7 +221,7 @@ impl Follower {
     }
 
     /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.
-    /// Unless `is_anchored`, the blocks can be of two chains, so none covers the lower ones but a tip.
+    /// If the blocks can be of two chains, none covers the lower ones. It then compares all of them.
     async fn remove_reversed_blocks(&self, lookup: &Lookup) -> Result<(), OutboxError> {
         self.prove_restart_block().await?;
         let is_anchored = lookup.metadata.is_anchored;
@@ -232,7 +232,9 @@ impl Follower {
         self.compare_anchors(&mut comparison, Vec::from_iter(tips.clone()))
             .await?;
         let (mut unchecked, mut chunk_size) = (Vec::from_iter(blocks), 1);
-        if !is_anchored {
+        // An import, or an outbox that outlives a reversal, can add blocks of the other chain.
+        let is_mixed = !comparison.reversed.is_empty() && !comparison.reversed.is_superset(&tips);
+        if !is_anchored || is_mixed {
             let covered_height = match comparison.reversed.is_empty() {
                 true => comparison.matched_height,
                 false => Height(0),
@@ -272,7 +274,7 @@ impl Follower {
         let rollback = Rollback {
             tips,
             reversed: comparison.reversed,
-            height: common_height.unwrap_or(Height(0)),
+            height: common_height.filter(|_| !is_mixed).unwrap_or(Height(0)),
         };
         self.access_history(move |history, log_start| history.remove_blocks(&rollback, log_start))
             .await

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use saltmarsh_types::Height;
 
-use super::{Extent, History, advance_position};
+use super::{Extent, History};
 use crate::outbox::error::OutboxError;
 use crate::outbox::payment::PaymentReceipt;
 use crate::outbox::record::{ContentSearch, Progress, Record};
@@ -26,15 +26,7 @@ impl History {
         for payment in view.blocks.values().flat_map(BTreeMap::values) {
             visit_payment(state, payment);
         }
-        let stored = progress.position;
-        let height = match stored.height >= view.base_height {
-            true => stored.height.max(view.complete_height),
-            false => stored.height,
-        };
-        Ok(Extent {
-            guard: advance_position(stored, height, log_start, &view.get_block_sizes()),
-            gap_end: progress.gap_end,
-        })
+        Ok(view.compute_extent(&progress, log_start))
     }
 
     pub fn search_contents(

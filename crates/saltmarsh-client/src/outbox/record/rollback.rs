@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, TransactionBehavior};
+use saltmarsh_api::Cursor;
 use saltmarsh_types::{Height, RestartHistory};
 
 use super::contents::ContentIndex;
@@ -20,8 +21,16 @@ pub(in crate::outbox) struct Rollback {
     /// The record's tips when its blocks were listed.
     pub tips: BTreeSet<Anchor>,
     pub reversed: BTreeSet<Anchor>,
-    /// The chain has the record's blocks up to this height.
+    /// The record's position is valid up to this height.
     pub height: Height,
+}
+
+/// Tells which of the record's transfers the reference log has.
+pub(in crate::outbox) struct LogBounds {
+    /// The first height of the log.
+    pub start_height: Height,
+    /// An imported transfer may have had no reference, and so no entry in the log.
+    pub imports: BTreeSet<Cursor>,
 }
 
 fn read_chunks(
@@ -65,7 +74,7 @@ impl Record {
         restarts: &RestartHistory,
         reversed_height: Option<Height>,
         known: &KnownAnchors,
-        log_start: Height,
+        log: &LogBounds,
     ) -> Result<(), OutboxError> {
         self.run_transaction(
             TransactionBehavior::Immediate,
@@ -84,7 +93,7 @@ impl Record {
                 )?;
                 // Each block of a record without anchors is compared with the chain instead.
                 if let Some(height) = reversed_height.filter(|_| root.metadata.is_anchored) {
-                    root.rewind_progress(connection, height.previous(), log_start)?;
+                    root.rewind_progress(connection, height.previous(), log)?;
                     let mut last_block = None;
                     root.retain_payments(connection, filters, |payment| {
                         let block =
@@ -130,7 +139,7 @@ impl Record {
         &mut self,
         rollback: &Rollback,
         known: &KnownAnchors,
-        log_start: Height,
+        log: &LogBounds,
     ) -> Result<(), OutboxError> {
         self.run_transaction(
             TransactionBehavior::Immediate,
@@ -139,7 +148,7 @@ impl Record {
                     return Ok(());
                 }
                 match root.metadata.is_anchored {
-                    true => root.rewind_progress(connection, rollback.height, log_start)?,
+                    true => root.rewind_progress(connection, rollback.height, log)?,
                     // Its position and counts can be those of a reversed chain.
                     false => root.progress = Progress::default(),
                 }
@@ -184,10 +193,15 @@ impl Root {
     fn rewind_progress(
         &mut self,
         connection: &Connection,
-        height: Height,
-        log_start: Height,
+        mut height: Height,
+        log: &LogBounds,
     ) -> Result<()> {
-        let mut progress = self.progress;
+        let (mut progress, log_start) = (self.progress, log.start_height);
+        // The record does not show whether its count includes an import. Below the log, the count is 0.
+        let heights = height.next().max(log_start)..=progress.position.height;
+        if (log.imports.iter()).any(|cursor| heights.contains(&cursor.height)) {
+            height = height.min(log_start.previous());
+        }
         // A count from the end of a gap includes payments at unknown heights.
         if let Some(gap_start) = progress.gap_start.take_if(|_| height < progress.gap_end) {
             (progress.position, progress.confirmed) = (gap_start, gap_start);

@@ -5,6 +5,7 @@ mod failed_statuses;
 mod gaps;
 mod kills;
 mod linked_groups;
+mod mixed_records;
 mod old_records;
 pub mod omission;
 mod payments;

@@ -9,7 +9,7 @@ use hyper::Request;
 use hyper::body::Incoming;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use saltmarsh_client::outbox::OutboxError;
+use saltmarsh_client::outbox::{ContentQuery, OutboxError};
 use saltmarsh_types::Height;
 
 use super::omission::{
@@ -243,6 +243,56 @@ async fn a_status_does_not_cover_a_record_that_was_rebuilt_without_a_payment() {
         assert_eq!(outbox.list_registrations(&status).await.err(), error);
         outbox.close().await.unwrap();
         replace_directory(&scenario.get_directory(), &Backup::new());
+    }
+}
+
+/// Another outbox rebuilds the record without payment 0, but with payment 1. It gets no count that reveals this.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_payment_does_not_offset_one_that_a_rebuilt_record_omits() {
+    let scenario = Scenario::start();
+    let height = scenario.pay_elsewhere(0).await;
+    let outbox = scenario.open_outbox(None).await;
+    let status = outbox.update_record().await.unwrap();
+    outbox.save_record().await.unwrap();
+    for number in [1, 2] {
+        replace_directory(&scenario.get_directory(), &Backup::new());
+        let other = scenario.open_outbox(None).await;
+        // The first read omits all payments, and the second one finds `number`.
+        for feed_fault in [Fault::OmitPayments, Fault::None] {
+            if feed_fault == Fault::None {
+                scenario.pay_elsewhere(number).await;
+            }
+            let mut request_count = 0;
+            scenario.set_faults(move |name| {
+                request_count += usize::from(name == "references");
+                match name {
+                    "feed" => feed_fault,
+                    "references" if request_count > 1 => Fault::Refuse,
+                    _ => Fault::None,
+                }
+            });
+            let _ = other.update_record().await;
+        }
+        other.close().await.unwrap();
+        scenario.set_faults(|_| Fault::None);
+        let found = match number {
+            1 => {
+                let references = [build_payment(0).reference];
+                let attempts = outbox.list_attempts(&status, &references).await;
+                attempts.unwrap().concat()
+            }
+            _ => {
+                let query = ContentQuery {
+                    content: build_payment(0).content(),
+                    is_derived_only: false,
+                };
+                let matches = outbox.find_equal_payments(&status, vec![query], 0, |_| true);
+                Vec::from_iter(matches.await.unwrap().into_values())
+            }
+        };
+        let heights = Vec::from_iter(found.iter().map(PaymentReceipt::height));
+        assert_eq!(heights, [height], "after payment {number}");
+        outbox.save_record().await.unwrap();
     }
 }
 
