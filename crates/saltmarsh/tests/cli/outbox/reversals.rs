@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::time::Duration;
 
 use saltmarsh_client::outbox::OutboxError;
 
@@ -12,6 +13,16 @@ use crate::support::STATE_DIRECTORY;
 pub const DATA_DIRECTORY: &str = "validators/0/data";
 const EMPTY_TRANSFER: &str = "transfer --from 0 --to 0 --amount 0";
 
+/// While block time is ahead, a validator is ready only until it has compared that with its clock.
+fn start_despite_clock_skew(network: &mut Network) {
+    network.cluster.start_all().unwrap();
+    wait_until(|| {
+        network.cluster.check_processes().unwrap();
+        let error = network.cluster.wait_until_ready(Duration::ZERO).err();
+        error.is_none_or(|error| error.to_string().contains(r#""readiness":"clock_skew""#))
+    });
+}
+
 pub fn copy_directory(network: &mut Network, source: &str, target: &str) {
     network.cluster.stop_all();
     let _ = fs::remove_dir_all(network.get_path(target));
@@ -20,13 +31,13 @@ pub fn copy_directory(network: &mut Network, source: &str, target: &str) {
         .args(["-a", source, target])
         .current_dir(&network.directory);
     assert!(command.status().unwrap().success());
-    network.start_validators();
+    start_despite_clock_skew(network);
 }
 
 /// Restarts the only validator with a wall clock that has `offset`, such as `+1h`.
 pub fn restart_with_clock_offset(network: &mut Network, offset: &str) {
     set_clock_offset(&mut network.cluster, network.directory.path(), offset);
-    network.start_validators();
+    start_despite_clock_skew(network);
 }
 
 /// Stops the only validator, and sets the offset of its wall clock. The script for that is in `directory`.
