@@ -2,10 +2,15 @@
 
 use std::sync::LazyLock;
 
-use saltmarsh_types::testing::{TestChain, TestConfig, TestNetwork, build_batch_id, build_transfer, build_restart_record, certify_restart, sign_vote};
+use saltmarsh_types::testing::{
+    TestChain, TestConfig, TestNetwork, build_batch_id, build_restart_record, build_transfer,
+    certify_restart, sign_vote,
+};
 use saltmarsh_types::{
-    AccountId, Cursor, EntryClaims, ExecutedBlock, Outcome, ParticipantId, ProtocolVersion, RangePage, RangeProof, RangeSubject, Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, RestartHistory, RestartRecord,
-    TransitionChain, TrustAnchor, ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
+    AccountId, Claims, Cursor, Digest, Encode, EntryClaims, Epoch, Evidence, EvidenceFile,
+    ExecutedBlock, Outcome, ParticipantId, Proof, ProtocolVersion, RangePage, RangeProof,
+    RangeSubject, RestartHistory, RestartRecord, TransitionChain, TrustAnchor, ValidatorIndex,
+    VerifiedProof, View, Vote, list_receipts,
 };
 
 use crate::{GENESIS, SAMPLE, decode_canonical};
@@ -25,7 +30,10 @@ static RANGE_CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
     let outcomes = vec![Outcome::Settled; transfers.len()];
     let batch_id = build_batch_id(network.genesis.fields().timestamp_ms, 0);
     let mut chain = TestChain::new(&network.genesis);
-    chain.append_block(vec![network.sign_transfers(ParticipantId(0), batch_id, transfers)], outcomes);
+    chain.append_block(
+        vec![network.sign_transfers(ParticipantId(0), batch_id, transfers)],
+        outcomes,
+    );
     chain.append_block(Vec::new(), Vec::new());
     chain
 });
@@ -111,7 +119,10 @@ fn check_range(proof: &RangeProof) {
 fn build_range_seed(subject: RangeSubject, receipt_count: u16) -> Vec<u8> {
     let block = &RANGE_CHAIN.blocks[1];
     let receipts = Vec::from_iter((0..receipt_count).map(|position| (1, position.into())));
-    let Proof { finalization, claims } = RANGE_CHAIN.prove_receipts(2, &receipts);
+    let Proof {
+        finalization,
+        claims,
+    } = RANGE_CHAIN.prove_receipts(2, &receipts);
     let tree = block.build_entries_tree().expect("the block is intact");
     let indexes = Vec::from_iter((0..=receipt_count).map(|position| 2 * position));
     let pages = vec![RangePage {
@@ -121,7 +132,11 @@ fn build_range_seed(subject: RangeSubject, receipt_count: u16) -> Vec<u8> {
         entries: vec![EntryClaims::new(&block.header, &tree, &indexes)],
         head: None,
     }];
-    RangeProof { finalization, pages }.to_bytes()
+    RangeProof {
+        finalization,
+        pages,
+    }
+    .to_bytes()
 }
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
