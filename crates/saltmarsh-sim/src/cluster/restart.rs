@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltmarsh_engine::Now;
 use saltmarsh_engine::restart::{RestartError, StoppedValidator};
 use saltmarsh_storage::{FileSystem, MemoryFileSystem};
-use saltmarsh_types::{Epoch, Header, Incarnation};
+use saltmarsh_types::{Epoch, Header, Incarnation, ValidatorSet};
 
 use super::{Cluster, NodeIndex};
 use crate::trace::trace;
@@ -73,11 +73,32 @@ impl Cluster {
         }
         trace!(self, "{signers:?} restart the network at {header:?}");
         let signer = self.open_stopped_validator(signers[0])?;
+        let previous_set = self.chain().get_latest_validator_set().clone();
         self.checker
             .record_restart(signers, signer.block_store(), is_complete);
+        if self.count_unchanged_keys(signers, &previous_set) <= previous_set.max_faulty() {
+            // The other validators must refuse these signers ("Reversed keys" in docs/operations.md).
+            trace!(self, "operators copy the restart records to every node");
+            let history = self.nodes[signers[0]].config.restart_history.clone();
+            for state in &mut self.nodes {
+                state.config.restart_history = history.clone();
+            }
+        }
         for state in &mut self.nodes {
             state.authenticated_epoch = Epoch(0);
         }
         Ok(Some(header))
+    }
+
+    /// Counts the `signers` whose current voting key is also in `previous_set`.
+    fn count_unchanged_keys(&self, signers: &[NodeIndex], previous_set: &ValidatorSet) -> usize {
+        let current_set = self.chain().get_latest_validator_set();
+        let has_same_key = |node: &&NodeIndex| {
+            let id = self.nodes[**node].config.own_id;
+            let [previous_key, current_key] = [previous_set, current_set]
+                .map(|set| Some(&set.get_member(set.find_index(id)?)?.voting_key));
+            previous_key == current_key
+        };
+        signers.iter().filter(has_same_key).count()
     }
 }

@@ -104,3 +104,8 @@ fn damaged_disk_after_a_key_change_causes_no_second_ticket() {
         run_seed(seed, &options);
     }
 }
+
+#[test]
+fn validator_rejoins_after_a_restart_reversed_the_rotations_of_most_signers() {
+    run_seed(7_001_419, &RunOptions::default());
+}
