@@ -6,7 +6,7 @@ use bytes::Bytes;
 use saltmarsh_api::{MAX_PAGE_ENTRIES, RangeQuery, paths};
 use saltmarsh_types::{
     BatchKey, Cursor, Encode, Finalization, Height, ProtocolVersion, RangePage, RangeProof,
-    RangeSubject, VerifiedFinalization, VerifiedRange,
+    RangeReceipt, RangeSubject, VerifiedFinalization, VerifiedRange,
 };
 
 use crate::hedge::ReadPolicy;
@@ -61,6 +61,13 @@ pub(crate) fn build_range_request(subject: RangeSubject, query: RangeQuery) -> R
     request
         .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
         .with_service_time(SCAN_SERVICE_TIME)
+}
+
+fn is_requested(query: &RangeQuery, own: &RangeReceipt) -> bool {
+    let (height, time_ms) = (own.cursor.height, own.timestamp_ms);
+    query.to_height.is_none_or(|end| height <= end)
+        && query.from_time_ms.is_none_or(|start| time_ms >= start)
+        && query.to_time_ms.is_none_or(|end| time_ms < end)
 }
 
 /// One response, which has been verified.
@@ -233,6 +240,12 @@ impl Client {
                 "the page is that of {} from cursor {}",
                 page.subject, page.cursor
             );
+            return Err(response.build_error(reason));
+        }
+        // Such a receipt would make the opening or closing balance that of another period.
+        let mut receipts = range.receipts().iter();
+        if let Some(own) = receipts.find(|own| !is_requested(query, own)) {
+            let reason = format!("receipt {} is outside the requested range", own.cursor);
             return Err(response.build_error(reason));
         }
         Ok(CheckedPage {

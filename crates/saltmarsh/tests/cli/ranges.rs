@@ -209,6 +209,64 @@ async fn sdk_detects_and_replaces_a_validator_that_omits_receipts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn sdk_refuses_a_true_page_with_a_receipt_outside_the_requested_range() {
+    let network = start_version_5_network(1, 60_000);
+    let [first, second, last] = send_payments(&network);
+    let report = prove_range(&network, &format!("feed 0 --to-height {last}"));
+    let get_time_ms = |height: u64| {
+        let mut blocks = report["blocks"].as_array().unwrap().iter();
+        let block = blocks.find(|block| block["height"] == height).unwrap();
+        block["timestamp_ms"].as_u64().unwrap()
+    };
+    let (second_ms, end_ms) = (get_time_ms(second), get_time_ms(last) + 1);
+    let origin = RangeStart::Cursor(Cursor::default());
+    for (start, end, parameter, requested, served) in [
+        (
+            origin,
+            RangeEnd::Height(Height(first)),
+            "to_height",
+            first,
+            last,
+        ),
+        (
+            origin,
+            RangeEnd::TimeMs(second_ms),
+            "to_time_ms",
+            second_ms,
+            end_ms,
+        ),
+        (
+            RangeStart::TimeMs(second_ms),
+            RangeEnd::Height(Height(last)),
+            "from_time_ms",
+            second_ms,
+            get_time_ms(first),
+        ),
+    ] {
+        let subject = RangeSubject::Feed(ParticipantId(0));
+        let participant = load_participant(&network, 0);
+        let result = participant.client().get_range_proof(subject, start, end);
+        assert!(result.await.unwrap().contents.receipts().len() < 3);
+
+        let forward = move |url, mut request: Request<Incoming>| {
+            let target = request.uri().path_and_query().unwrap().to_string();
+            let [requested, served] =
+                [requested, served].map(|value| format!("{parameter}={value}"));
+            *request.uri_mut() = target.replace(&requested, &served).parse().unwrap();
+            forward_request(url, request, false)
+        };
+        let participant = connect_through_handler(&network, 1, forward).await;
+        let client = participant
+            .client()
+            .pin_validator(saltmarsh_client::ValidatorId(0));
+        let result = client.get_range_proof(subject, start, end).await;
+        let error = result.map(|proof| proof.contents.receipts().len());
+        let error = error.expect_err(parameter).to_string();
+        assert!(error.contains("outside the requested range"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn consumer_of_short_pages_gets_each_entry_once_and_paces_its_requests() {
     let network = start_version_5_network(1, 60_000);
     let heights = send_payments(&network);
