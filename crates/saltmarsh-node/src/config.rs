@@ -23,6 +23,8 @@ const DEFAULT_API_PORT: u16 = 7401;
 const RATE_RANGE_BYTES_PER_S: RangeInclusive<u64> = 1 << 16..=1 << 40;
 /// The minimum gives one client room for the largest batch.
 const MEMORY_RANGE_BYTES: RangeInclusive<u64> = 1 << 28..=1 << 40;
+/// The API's memory and two connection limits, and the cache size, of releases 0.2.0 to 0.4.0.
+const FORMER_DEFAULT_SIZES: [usize; 4] = [1 << 30, 1024, 256, 8 << 20];
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -107,7 +109,7 @@ pub struct ApiConfig {
     pub max_connections_per_address: Option<usize>,
     /// Bound on requests in progress, and separately on those that wait for finality.
     pub max_concurrent_requests: usize,
-    /// Sustained requests per second of one access token, with a burst of as many.
+    /// Sustained requests and streamed batches per second of one access token, with a burst of as many.
     pub max_requests_per_s: u32,
     /// Time within which a client must complete a TLS handshake, a request head or a request body.
     /// It has three times as long to accept a response.
@@ -280,9 +282,7 @@ impl NodeConfig {
     /// Reads and validates the file at `path`. Every path in the result is absolute.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
-        if config.catch_up == CatchUpConfig::FORMER_DEFAULTS {
-            config.catch_up = CatchUpConfig::default();
-        }
+        config.remove_former_defaults();
         config
             .validate()
             .map_err(|error| NodeError::from_invalid_file(path, error))?;
@@ -314,6 +314,22 @@ impl NodeConfig {
                 .map_err(|error| NodeError::from_invalid_file(path, error))?;
         }
         Ok(config)
+    }
+
+    /// Earlier releases wrote every key into a new file. An unedited group of them is no operator's choice.
+    fn remove_former_defaults(&mut self) {
+        if self.catch_up == CatchUpConfig::FORMER_DEFAULTS {
+            self.catch_up = CatchUpConfig::default();
+        }
+        let sizes = [
+            &mut self.api.max_memory_bytes,
+            &mut self.api.max_connections,
+            &mut self.api.max_connections_per_address,
+            &mut self.storage.cache_size_bytes,
+        ];
+        if sizes.each_ref().map(|size| **size) == FORMER_DEFAULT_SIZES.map(Some) {
+            sizes.into_iter().for_each(|size| *size = None);
+        }
     }
 
     /// Fails if `path`, which need not exist, resolves to a location in `data_directory`.

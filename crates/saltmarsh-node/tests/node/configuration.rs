@@ -81,6 +81,31 @@ fn catch_up_rates_that_an_earlier_release_generated_are_not_fixed() {
 }
 
 #[test]
+fn sizes_that_an_earlier_release_generated_are_derived() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("node.toml");
+    let load_sizes = |text: &str| {
+        fs::write(&path, text).unwrap();
+        let NodeConfig { api, storage, .. } = NodeConfig::load(&path).unwrap();
+        [
+            api.max_memory_bytes,
+            api.max_connections,
+            api.max_connections_per_address,
+            storage.cache_size_bytes,
+        ]
+    };
+    let generated = "api.max_memory_bytes = 1073741824
+        api.max_connections = 1024
+        api.max_connections_per_address = 256
+        storage.cache_size_bytes = 8388608";
+    assert_eq!(load_sizes(generated), [None; 4]);
+    let edited = generated.replace("= 256", "= 64");
+    assert_eq!(load_sizes(&edited), [1 << 30, 1024, 64, 8 << 20].map(Some));
+    let chosen = "api.max_memory_bytes = 1073741824";
+    assert_eq!(load_sizes(chosen), [Some(1 << 30), None, None, None]);
+}
+
+#[test]
 fn documented_configuration_shows_the_defaults() {
     let (_, example) = include_str!("../../../../docs/node.md")
         .split_once("```toml")
