@@ -84,3 +84,21 @@ The system's allocator took 11 to 17% of the API thread's profile, because other
 Four validators carry about 110,000 singles per second, not 300,000. Every overloaded run had one failed term, and its batches waited mostly before their proposal.
 The leader's consensus thread takes 7.7 µs per single at best, which by itself limits the rate to 130,000. Whether the API thread is the next limit was not measured.
 The clients prefer the leader as their ingress: it acknowledged 60% of the batches in one run on a shared machine.
+
+## Limits that the first version missed
+
+- **The request rate.** A stream counted once toward `max_requests_per_s`, so an operator's limit no longer bounded signature checks. Each batch now counts before it is decoded.
+  The request pays for its first batch. Otherwise a single behind nginx would cost two requests, and a limit of 1 would refuse it forever.
+- **Upgraded validators.** Earlier releases wrote all four sizes into each file, which disabled the sizing. They are now ignored if all four are unedited.
+  Ignoring each key separately would make it impossible to choose 1 GiB or 1,024 connections.
+
+One validator with `max_memory_bytes` of 256 MiB was also flooded by one participant that never read, for 5 s per row, over HTTP/1.1 on a shared machine.
+Another participant's repeated batch took 2 ms without a flood. This was before batches counted toward the rate.
+
+| Frames | Connections | The other's median and maximum, ms | Peak RSS so far, MB |
+|---|---|---|---|
+| An executed batch | 100 | 2; 108 | 55 |
+| Forged signatures | 100 | 3; 20 | 56 |
+| Two alternating malformed batches | 100 | 2; 12 | 58 |
+| Probes | 20 | 2; 9 | 58 |
+| One incomplete frame of 512 KiB | 200 | 1; 7 | 66 |

@@ -78,7 +78,9 @@ async fn run_handler(
     } else {
         let credential = client.credential;
         let (scope, owner) = authorize_request(&api.node.config.api, client, &request)?;
-        api.authenticator.check_rate(credential)?;
+        api.authenticator
+            .check_rate(credential, 1)
+            .map_err(|excess| excess.error)?;
         _permit = Some(api.requests.reserve_units(owner, 1)?);
         (context.access, context.owner) = (Some((credential, scope)), owner);
     }

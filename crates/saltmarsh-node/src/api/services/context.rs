@@ -11,7 +11,7 @@ use saltmarsh_types::{Height, ParticipantId};
 use crate::access::AccessScope;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::state::ApiState;
-use crate::api::state::authenticator::Credential;
+use crate::api::state::authenticator::{Credential, RateExcess};
 use crate::api::state::capacity::{Capacity, Permit};
 use crate::api::state::owner::Owner;
 use crate::api::state::worker_pool::JobClass;
@@ -84,6 +84,13 @@ impl RequestContext {
             |scope| scope == current_scope,
             "the scope of the access token has changed",
         )
+    }
+
+    /// Counts `request_count` toward the access token's rate. Public routes have no limit.
+    pub fn check_rate(&self, request_count: usize) -> Result<(), RateExcess> {
+        self.access.map_or(Ok(()), |(credential, _)| {
+            self.api.authenticator.check_rate(credential, request_count)
+        })
     }
 
     pub fn reserve_units(&self, capacity: &Arc<Capacity>, count: usize) -> ApiResult<Permit> {

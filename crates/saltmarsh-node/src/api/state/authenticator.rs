@@ -23,6 +23,12 @@ pub enum Credential {
     Anonymous,
 }
 
+/// The refusal of the last `refused_count` requests of a group.
+pub struct RateExcess {
+    pub refused_count: usize,
+    pub error: ApiError,
+}
+
 pub struct Authenticator {
     /// `None` while the token file is invalid.
     tokens: RwLock<Option<TokenIndex>>,
@@ -76,26 +82,29 @@ impl Authenticator {
         }
     }
 
-    pub fn check_rate(&self, credential: Credential) -> ApiResult<()> {
-        let now = read_clocks().monotonic;
+    /// Counts as many of `request_count` requests as the rate of `credential` permits.
+    pub fn check_rate(
+        &self,
+        credential: Credential,
+        request_count: usize,
+    ) -> Result<(), RateExcess> {
+        let (now, rate) = (read_clocks().monotonic, self.max_requests_per_s.into());
         let mut limiters = self.limiters.lock();
-        let limit = RateLimit::new(
-            self.max_requests_per_s.into(),
-            self.max_requests_per_s.into(),
-        );
         let limiter = limiters
             .entry(credential)
-            .or_insert(TokenBucket::new(limit));
-        if let Some(refill_at) = limiter.get_refill_time(1, now) {
-            let delay = refill_at - now;
-            let message = format!(
-                "the limit is {} requests per second",
-                self.max_requests_per_s
-            );
-            return Err(ApiError::new(ErrorCode::RateLimited, message)
-                .with_retry_after_ms(delay.as_millis() as u64 + 1));
+            .or_insert(TokenBucket::new(RateLimit::new(rate, rate)));
+        let permitted_count = limiter.count_tokens(now).min(request_count);
+        limiter.consume_tokens(permitted_count, now);
+        let refused_count = request_count - permitted_count;
+        if refused_count == 0 {
+            return Ok(());
         }
-        limiter.consume_tokens(1, now);
-        Ok(())
+        let delay = limiter.get_refill_time(refused_count, now).unwrap_or(now) - now;
+        let message = format!("the limit is {rate} requests and streamed batches per second");
+        Err(RateExcess {
+            refused_count,
+            error: ApiError::new(ErrorCode::RateLimited, message)
+                .with_retry_after_ms(delay.as_millis() as u64 + 1),
+        })
     }
 }

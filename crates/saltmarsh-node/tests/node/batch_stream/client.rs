@@ -27,7 +27,8 @@ pub enum Answer {
 
 /// What one stream has sent and received.
 pub struct Transcript {
-    validators: ValidatorSet,
+    /// By epoch.
+    pub validator_sets: Vec<ValidatorSet>,
     decoder: FrameDecoder,
     /// By sequence number.
     batches: Vec<Option<Batch>>,
@@ -41,7 +42,7 @@ pub struct Transcript {
 impl Transcript {
     pub fn new(cluster: &TestCluster) -> Self {
         Self {
-            validators: cluster.network.genesis.validator_set().clone(),
+            validator_sets: vec![cluster.network.genesis.validator_set().clone()],
             decoder: FrameDecoder::new(MAX_RESPONSE_PAYLOAD_BYTES),
             batches: Vec::new(),
             certificates: BTreeMap::new(),
@@ -92,7 +93,8 @@ impl Transcript {
                 finalization,
             } => {
                 let finalization = Finalization::from_bytes(finalization).unwrap();
-                let verified = VerifiedFinalization::new(&finalization, &self.validators).unwrap();
+                let validators = &self.validator_sets[finalization.header.epoch.0 as usize];
+                let verified = VerifiedFinalization::new(&finalization, validators).unwrap();
                 assert_eq!(self.certificates.insert(height, verified), None);
             }
             ResponseFrame::Acknowledgement(acknowledgement) => {

@@ -5,11 +5,12 @@ mod ends;
 mod proxies;
 
 use saltmarsh_api::stream::{MAX_STREAMED_BATCH_BYTES, RequestFrame};
-use saltmarsh_api::{BatchStatus, ErrorCode, Readiness};
-use saltmarsh_types::{Batch, BatchId, Outcome};
+use saltmarsh_api::{BatchStatus, ErrorCode, Readiness, paths};
+use saltmarsh_types::{Batch, BatchId, Epoch, Outcome, TransitionChain};
 
 use self::client::*;
 use crate::access::{build_participant, start_protected_validator};
+use crate::epochs::rotate_keys;
 use crate::support::*;
 
 fn sign_singles(cluster: &TestCluster, count: usize) -> Vec<Batch> {
@@ -145,6 +146,40 @@ async fn repeated_conflicting_and_expired_batches_get_the_status_of_a_single_req
 }
 
 #[tokio::test]
+async fn each_batch_gets_its_execution_across_an_epoch_change() {
+    let cluster = TestCluster::start(4, configure_frequent_checkpoints).await;
+    let (endpoint, mut batches) = (cluster.get_endpoint(0), Vec::new());
+    let mut stream = DuplexStream::open(&cluster, "").await;
+    let mut send_batch = async || {
+        let batch = sign_singles(&cluster, 1);
+        stream.send_frames(&build_frames(&batch));
+        batches.extend(batch);
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    };
+    tokio::select! {
+        _ = rotate_keys(&cluster, 3) => {}
+        _ = async { loop { send_batch().await } } => {}
+    }
+    send_batch().await;
+    stream.send_bytes(Vec::new(), true);
+    let chain: TransitionChain = fetch_binary(endpoint.build_get(paths::TRANSITIONS, &[])).await;
+    let next_set = chain.get_validator_set(Epoch(1)).unwrap();
+    stream.transcript.validator_sets.push(next_set.clone());
+    let transcript = stream.read_to_end().await;
+    assert_eq!(
+        (transcript.end, transcript.answers.len()),
+        (None, batches.len())
+    );
+    for (batch, answer) in batches.iter().zip(transcript.answers.into_values()) {
+        let execution = endpoint.finalize_batch(batch).await;
+        let status = Answer::Status(BatchStatus::Final(execution.clone()));
+        assert!([Answer::Acknowledged(execution), status].contains(&answer));
+    }
+    let epochs = (transcript.certificates.values()).map(|certified| certified.header().epoch);
+    assert_eq!(epochs.max(), Some(Epoch(1)));
+}
+
+#[tokio::test]
 async fn streams_of_one_session_share_each_certificate() {
     let cluster = TestCluster::start(1, |_| {}).await;
     let (address, batches) = (
@@ -190,4 +225,26 @@ async fn refuses_batches_beyond_the_share_of_a_client_with_a_retry_time() {
         stream.transcript.answers.is_empty()
     })
     .await;
+}
+
+#[tokio::test]
+async fn each_batch_counts_toward_the_request_rate_of_its_token() {
+    let cluster = start_protected_validator(|api| api.max_requests_per_s = 20).await;
+    let batches = sign_singles(&cluster, 300);
+    let started_at = std::time::Instant::now();
+    let participant = build_participant(&cluster, 0);
+    let transcript = post_frames(&cluster, &participant, &build_frames(&batches)).await;
+    let max_count = 20.0 * (1.0 + started_at.elapsed().as_secs_f64());
+    let count = transcript.count_acknowledged();
+    assert!((20..=max_count as usize).contains(&count), "{count}");
+    assert_eq!((transcript.answers.len(), transcript.end), (300, None));
+    for answer in transcript.answers.values() {
+        match answer {
+            Answer::Refused(error) => {
+                assert_eq!(error.code, ErrorCode::RateLimited);
+                assert!((1..=1001).contains(&error.retry_after_ms.unwrap()));
+            }
+            answer => assert!(matches!(answer, Answer::Acknowledged(_))),
+        }
+    }
 }

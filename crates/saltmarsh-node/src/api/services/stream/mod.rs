@@ -126,11 +126,19 @@ impl BatchStream<'_> {
     async fn handle_input(&mut self, input: Input) -> ApiResult<()> {
         self.context.revalidate_credential()?;
         match input {
-            Input::Batches(batches) => self.admit_group(batches).await?,
-            Input::Refusal(count, error) => {
-                self.output.write_refusal(self.batch_count, count, error);
-                self.batch_count += u64::from(count);
+            Input::Batches(mut batches) => {
+                // The request itself has been counted for the first batch.
+                let request_count = batches.len() - usize::from(self.batch_count == 0);
+                let excess = self.context.check_rate(request_count).err();
+                batches.truncate(
+                    batches.len() - excess.as_ref().map_or(0, |excess| excess.refused_count),
+                );
+                self.admit_group(batches).await?;
+                if let Some(excess) = excess {
+                    self.refuse_batches(excess.refused_count as u32, excess.error);
+                }
             }
+            Input::Refusal(count, error) => self.refuse_batches(count, error),
             Input::Probe => self.output.write_progress(self.batch_count)?,
             Input::End(result) => {
                 result?;
@@ -142,6 +150,11 @@ impl BatchStream<'_> {
             self.wait_for_turn(usize::MAX).await;
         }
         Ok(())
+    }
+
+    fn refuse_batches(&mut self, count: u32, error: ApiError) {
+        self.output.write_refusal(self.batch_count, count, error);
+        self.batch_count += u64::from(count);
     }
 
     async fn admit_group(&mut self, group: Vec<Bytes>) -> ApiResult<()> {
