@@ -10,7 +10,7 @@ use rand::Rng;
 use saltmarsh_api::{BlockSelector, ReadQuery, paths};
 use saltmarsh_types::{
     Decode, Epoch, Finalization, Genesis, Header, Height, ProofError, ProtocolVersion,
-    RestartHistory, Transition, TransitionChain, ValidatorSet, VerifiedFinalization,
+    RestartHistory, Transition, TransitionChain, ValidatorId, ValidatorSet, VerifiedFinalization,
 };
 
 use crate::certificate_slot::CertificateSlot;
@@ -173,6 +173,23 @@ impl Client {
             self.poll_validators().await;
         }
         Ok(self.shared.finality.get_chain())
+    }
+
+    /// Raises [`Self::min_height`] to that of the latest finalization that `validator` sends.
+    pub(crate) async fn learn_finalized_height(
+        &self,
+        validator: ValidatorId,
+    ) -> Result<(), ClientError> {
+        let request = Request::new(paths::FINALIZATION, &[&BlockSelector::Latest], ())
+            .with_bulk_lane(MAX_FINALIZATION_BYTES);
+        let endpoint = (self.shared.dispatch.pool.find_endpoint(validator))
+            .ok_or(ClientError::UnknownValidator(validator))?;
+        let response = endpoint.send_request(&request).await?;
+        let verified = self
+            .verify_encoding(response.body.clone(), Height(0), &response)
+            .await?;
+        self.raise_min_height(verified.header().height);
+        Ok(())
     }
 
     /// Follows the transition of the verified `header`, if that ends its epoch.

@@ -1,13 +1,16 @@
 //! Reads a participant's feed from one validator, whose pages prove that they omit nothing.
 //!
 //! That validator can still be stale, or send short pages. So a short page is followed by one from
-//! another validator, and every [`PROBE_INTERVAL`] a random other one supplies a page.
+//! another validator, and every [`PROBE_INTERVAL`] a random other one is asked for its latest
+//! certificate. Later pages must reach that height.
 
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use saltmarsh_api::{FeedEntry, MAX_PAGE_ENTRIES, RangeQuery};
 use saltmarsh_types::{ParticipantId, RangeSubject, ValidatorId};
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{Feed, IDLE_DELAY, LONG_POLL_TIME, matches_filters};
@@ -19,7 +22,7 @@ use crate::{ClientError, Response};
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The shortest time between the requests of a consumer that waits at the end of its feed. Each page has
 /// a certificate, which takes 67 KB with 151 validators.
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(350);
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(360);
 /// A cursor further below the latest known block is catching up. Validators keep the heads of this many blocks.
 const MAX_FOLLOWER_LAG_BLOCKS: u64 = 32;
 
@@ -30,6 +33,8 @@ pub(super) struct ProvenSources {
     /// Whether it had receipts and ended far below its certificate. The next page needs no other certificate.
     is_catching_up: bool,
     probe_at: Instant,
+    /// It runs beside the pages, which would otherwise wait for a new connection.
+    probe: JoinSet<()>,
     /// No request that waits starts earlier.
     next_request_at: Instant,
 }
@@ -40,7 +45,9 @@ impl ProvenSources {
             previous: None,
             was_short: false,
             is_catching_up: false,
-            probe_at: Instant::now() + PROBE_INTERVAL,
+            // Consumers that start together must not open their connections together.
+            probe_at: Instant::now() + PROBE_INTERVAL.mul_f64(create_generator().random()),
+            probe: JoinSet::new(),
             next_request_at: Instant::now(),
         }
     }
@@ -67,10 +74,10 @@ impl Feed {
         if should_wait {
             tokio::time::sleep_until(self.sources.next_request_at).await;
         }
+        self.start_probe_if_due();
         // After a failure, the next request brings its own certificate.
         let is_catching_up = std::mem::take(&mut self.sources.is_catching_up);
         let (client, cursor, started_at) = (&self.client, self.options.cursor, Instant::now());
-        let is_probe = started_at >= self.sources.probe_at;
         let latest = client.shared.finality.get_latest_finalization();
         let certified = latest.filter(|_| is_catching_up);
         let first_height = client.find_first_proven_cursor().map(|first| first.height);
@@ -84,12 +91,9 @@ impl Feed {
             min_height: client.get_read_height().max(first_height),
             ..RangeQuery::default()
         };
+        let short_source = self.sources.previous.filter(|_| self.sources.was_short);
         let policy = ReadPolicy {
-            preferred: match self.sources.previous {
-                Some(previous) if is_probe => self.select_random_source(previous),
-                Some(previous) if self.sources.was_short => self.select_next_source(previous),
-                _ => None,
-            },
+            preferred: short_source.and_then(|previous| self.select_next_source(previous)),
             ..ReadPolicy::default()
         };
         let (subject, certified) = (RangeSubject::Feed(participant), certified.as_ref());
@@ -112,11 +116,8 @@ impl Feed {
             was_short: next_cursor.height <= height
                 && range.receipts().len() < MAX_PAGE_ENTRIES as usize,
             is_catching_up,
-            probe_at: if is_probe {
-                started_at + PROBE_INTERVAL
-            } else {
-                self.sources.probe_at
-            },
+            probe_at: self.sources.probe_at,
+            probe: std::mem::take(&mut self.sources.probe),
             next_request_at: if is_catching_up {
                 started_at
             } else {
@@ -133,6 +134,26 @@ impl Feed {
             .collect();
         self.options.cursor = next_cursor;
         Ok(())
+    }
+
+    fn start_probe_if_due(&mut self) {
+        let now = Instant::now();
+        if now < self.sources.probe_at || self.client.pinned_validator.is_some() {
+            return;
+        }
+        self.sources.probe_at = now + PROBE_INTERVAL;
+        if let Some(validator) = self
+            .sources
+            .previous
+            .and_then(|previous| self.select_random_source(previous))
+        {
+            let client = self.client.clone();
+            // After a failure, the next probe asks another validator.
+            let probe = async move { _ = client.learn_finalized_height(validator).await };
+            // This cancels an unanswered probe.
+            self.sources.probe = JoinSet::new();
+            self.sources.probe.spawn(probe);
+        }
     }
 
     fn select_random_source(&self, previous: ValidatorId) -> Option<ValidatorId> {

@@ -1,14 +1,17 @@
 //! Proofs that a feed or a statement omits nothing, from real validators of protocol version 5.
 
 use std::fs;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{Request, Response};
-use saltmarsh_client::{Client, Feed, FeedOptions, ParticipantId, RangeEnd, RangeStart};
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_client::{
+    Client, ClientOptions, Feed, FeedOptions, ParticipantId, RangeEnd, RangeStart,
+};
 use saltmarsh_types::testing::build_batch_id;
 use saltmarsh_types::{
     Cursor, Decode, Encode, Height, ProtocolVersion, RangeProof, RangeSubject,
@@ -17,7 +20,7 @@ use saltmarsh_types::{
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request};
+use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
 use crate::sdk::load_participant;
 use crate::support::{Network, TIMEOUT, build_command, collect_output, wait_until};
 use crate::version_5::{BALANCE, start_version_5_network};
@@ -372,4 +375,51 @@ async fn feed_continues_with_proofs_after_the_upgrade_to_version_5() {
     prove_from(first_height.previous())
         .assert_result(1, &format!("its proofs start at {first_height}:0"));
     prove_from(first_height).assert_result(0, "in epoch 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consumer_leaves_a_validator_that_proves_only_old_pages() {
+    let network = start_version_5_network(4, 60_000);
+    // The first validator that is asked for a page answers each request as of that moment.
+    let stale_source = Arc::new(OnceLock::new());
+    let forward = move |url: String, mut request: Request<Incoming>| {
+        let stale_source = stale_source.clone();
+        async move {
+            let target = request.uri().path_and_query().unwrap().to_string();
+            if !target.starts_with("/v1/proofs/feeds") {
+                return forward_request(url, request, false).await;
+            }
+            *request.uri_mut() = target.replace("wait_ms=2000", "wait_ms=0").parse()?;
+            let (mut head, body) = forward_request(url.clone(), request, false)
+                .await?
+                .into_parts();
+            let mut body = body.collect().await?.to_bytes();
+            if let Ok(proof) = RangeProof::from_bytes(body.clone()) {
+                let (stale_url, stale_proof) =
+                    stale_source.get_or_init(|| (url.clone(), proof.clone()));
+                if *stale_url == url {
+                    let mut stale_proof = stale_proof.clone();
+                    stale_proof.pages[0].cursor = proof.pages[0].cursor;
+                    body = stale_proof.to_bytes().into();
+                    head.headers.remove(http::header::CONTENT_LENGTH);
+                }
+            }
+            Ok(Response::from_parts(head, Full::new(body)))
+        }
+    };
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let mut options = ClientOptions::from_file(&file).unwrap();
+    for (endpoint, member) in options
+        .endpoints
+        .iter_mut()
+        .zip(genesis.validator_set().members())
+    {
+        let (url, forward) = (member.api_url.clone(), forward.clone());
+        endpoint.url = Some(start_proxy(move |request| forward(url.clone(), request)).await);
+    }
+    let mut feed = open_feed(&Client::new(genesis, options).unwrap());
+    assert!(feed.next_page(true).await.unwrap().is_empty());
+    let heights = send_payments(&network);
+    assert_eq!(read_heights(&mut feed, 3).await, heights);
 }
