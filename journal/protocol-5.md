@@ -140,8 +140,14 @@ written but could not be decoded, because nothing marked that the limit follows.
 
 ## What remains
 
-- Proven feeds and holds. Flag 32 and the outcomes 20 to 22 are reserved for holds. Until then, an
+- Holds. Flag 32 and the outcomes 20 to 22 are reserved for holds. Until then, an
   account with `acceptance_required` receives nothing from other participants.
+- [Entries](feed-entries.md) for holds: `derive_entries` must give `held` and `hold_rejected` two entries without an account, and a resolution those of its
+  transfer. The stored values then need the owners of such accounts, and the verifiers a rule for an expired hold.
+- The SDK's `get_statement`, its confirmation of an expired batch and the outbox's check of the reference log still ask f + 1 validators. Range proofs and
+  heads can replace that. The Python SDK has proven feeds, but no `get_range_proof`.
+- The witness skips entry values, and requests no range proof. The simulator checks both roots only by executing and replaying blocks.
+- A feed has no index, so a gap in an old one is searched block by block.
 - Payment files and CSV statements have no columns for the options.
 - The benchmark's model knows the options, but its traffic has none.
 - The censorship scenarios never use version 5. Neither the service rule nor the throughput of a large
