@@ -36,7 +36,7 @@ impl RowState {
         let is_own =
             |found: &PaymentReceipt| found.payment == payment && found.batch_tag() == run_tag;
         if let Some(found) = attempts.iter().find(|found| found.is_settled()) {
-            return match (is_own(found), found.payment == payment) {
+            return match (is_own(found), found.payment.is_same_payment(&payment)) {
                 (true, _) => Self::Settled(found.receipt),
                 (false, true) => Self::Duplicate(found.receipt),
                 (false, false) => Self::Conflict(found.receipt),

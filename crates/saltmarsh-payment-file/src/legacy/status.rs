@@ -140,7 +140,7 @@ fn find_result(row: &OldRow, attempts: &[PaymentReceipt], version: &Version) -> 
             Claim::Queued(height) => paid.height() > height,
             claim => claim == Claim::Sent(paid.batch_id()),
         };
-        let status = match (paid.payment == row.payment, is_own) {
+        let status = match (paid.payment.is_same_payment(&row.payment), is_own) {
             (false, _) => Status::Conflict,
             (true, false) => Status::Duplicate,
             (true, true) => Status::Settled,

@@ -69,3 +69,17 @@ fn a_retry_by_another_host_ends_the_retry_of_a_row() {
     let expected = RowState::Rejected(attempts[1].receipt);
     assert_eq!(compute_state(&attempts, Some(&attempts[0])), expected);
 }
+
+/// The outbox compares payments in the same way.
+#[test]
+fn a_deadline_or_a_link_causes_no_conflict_but_an_original_reference_does() {
+    let mut payments = [build_payment(5); 3];
+    payments[0].options.deadline_ms = Some(1);
+    payments[1].options.is_linked = true;
+    payments[2].options.original_reference = Some(parse_reference("INV-0"));
+    let statuses = payments.map(|payment| {
+        let settlement = build_receipt(payment, OTHER_TAG, 2, Outcome::Settled);
+        compute_state(&[settlement], None).get_status(true)
+    });
+    assert_eq!(statuses, ["duplicate", "duplicate", "conflict"]);
+}
