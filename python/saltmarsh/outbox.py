@@ -78,18 +78,26 @@ class Outbox:
         return await self._start_payment(transfer, batch_id, allow_duplicate, payee_institution)
 
     async def send_linked_payments(
-        self, transfers: Sequence[Transfer], *, rejected_batch_id: UUID | str | None = None
+        self,
+        transfers: Sequence[Transfer],
+        *,
+        rejected_batch_ids: Sequence[UUID | str | None] | None = None,
     ) -> list[PaymentReceipt]:
         """Like `send_payment` for 1 to 1,000 transfers that settle together or not at all.
 
-        Each needs its own reference. With `rejected_batch_id`, it is like `retry_payment`.
+        Each needs its own reference. A retry passes `rejected_batch_ids`: for each transfer, the
+        batch of its rejection, or `None` if it has no result.
         """
         self._check_usable()
         if not transfers:
             raise ValueError("transfers is empty")
+        if rejected_batch_ids is None:
+            rejected_batch_ids = [None] * len(transfers)
+        if len(rejected_batch_ids) != len(transfers):
+            raise ValueError("rejected_batch_ids needs one item for each of transfers")
         request_ids = [next(self._request_ids) for _ in transfers]
-        batch_id = None if rejected_batch_id is None else str(rejected_batch_id)
-        self._native.start_linked_payments(request_ids[0], transfers, batch_id)
+        batch_ids = [None if item is None else str(item) for item in rejected_batch_ids]
+        self._native.start_linked_payments(request_ids[0], transfers, batch_ids)
         return await asyncio.gather(*map(self._create_future, request_ids))
 
     def _check_usable(self) -> None:

@@ -176,10 +176,11 @@ impl Outbox {
         &self,
         first_request_id: u64,
         transfers: Vec<Bound<'_, PyAny>>,
-        rejected_batch_id: Option<&str>,
+        rejected_batch_ids: Vec<Option<String>>,
     ) -> PyResult<()> {
-        let build = |transfer| build_request(transfer, rejected_batch_id, false);
-        let requests = transfers.iter().map(build).collect::<PyResult<Vec<_>>>()?;
+        let requests = (transfers.iter().zip(&rejected_batch_ids))
+            .map(|(transfer, batch_id)| build_request(transfer, batch_id.as_deref(), false))
+            .collect::<PyResult<Vec<_>>>()?;
         let (outbox, queue) = (self.inner.clone(), self.queue.clone());
         self.executor.get_runtime()?.spawn(async move {
             let request_count = requests.len();

@@ -62,9 +62,15 @@ def test_outbox_pays_a_linked_group_entirely_or_not_at_all(payer, tmp_path):
             rejected = await outbox.send_linked_payments([Transfer(1, 250, BALANCE, "PAY"), fee])
             assert [paid.outcome for paid in rejected] == ["linked_failed", "insufficient_funds"]
             group = [Transfer(1, 250, BALANCE - 20, "PAY"), fee]
-            batch_id = rejected[0].receipt.batch_id
+            # The two references then have their latest rejections in different batches.
+            excessive = Transfer(1, 250, BALANCE + 1, "PAY")
+            rejected[0] = await outbox.retry_payment(excessive, rejected[0].receipt.batch_id)
+            batch_ids = [paid.receipt.batch_id for paid in rejected]
+            assert batch_ids[0] != batch_ids[1]
+            with pytest.raises(ValueError, match="one item for each"):
+                await outbox.send_linked_payments(group, rejected_batch_ids=batch_ids[:1])
             for is_repeated in (False, True):
-                results = await outbox.send_linked_payments(group, rejected_batch_id=batch_id)
+                results = await outbox.send_linked_payments(group, rejected_batch_ids=batch_ids)
                 assert {(paid.outcome, paid.is_repeated) for paid in results} == {
                     ("settled", is_repeated)
                 }
