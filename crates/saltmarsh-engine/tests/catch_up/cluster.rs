@@ -49,6 +49,8 @@ pub struct Cluster {
     pub claimed_lead_blocks: u64,
     /// Whether the consensus messages of the subject are dropped.
     pub is_subject_silent: bool,
+    /// The tasks of the subject that do not run.
+    pub stalled_tasks: Vec<Task>,
     /// Every request of the subject, with its recipient.
     pub requests: Vec<(usize, Request)>,
     pub sync_message_count: usize,
@@ -112,6 +114,7 @@ impl Cluster {
             false_claimants: Vec::new(),
             claimed_lead_blocks: u64::MAX,
             is_subject_silent: false,
+            stalled_tasks: Vec::new(),
             requests: Vec::new(),
             sync_message_count: 0,
             suspended_peers: Vec::new(),
@@ -433,6 +436,9 @@ impl Cluster {
             node.handle_event(now, lane, event)?;
         }
         for task in Task::ALL {
+            if index == SUBJECT && self.stalled_tasks.contains(&task) {
+                continue;
+            }
             let mut is_due = node
                 .get_deadline(task)
                 .is_some_and(|time| time <= now.monotonic);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use saltmarsh_engine::Task;
 use saltmarsh_engine::sync::{Request, Response, SyncMessage, SyncPhase, Synchronizer};
 use saltmarsh_storage::MemoryFileSystem;
-use saltmarsh_types::Epoch;
+use saltmarsh_types::{Epoch, Height};
 
 use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
 
@@ -249,4 +250,41 @@ fn stalled_validator_follows_the_epochs_of_a_single_peer_without_a_lag_timeout()
     let duration =
         cluster.wait_until(|cluster| cluster.get_store(SUBJECT).get_tip().epoch == Epoch(4));
     assert!(duration < lag_timeout, "{duration:?}");
+}
+
+#[test]
+fn import_follows_the_finalizations_that_wait_for_a_sync() {
+    let mut cluster = Cluster::new(4);
+    cluster.wait_until(Cluster::has_subject_rejoined);
+    let stalled_height = cluster.get_store(SUBJECT).get_tip().height;
+    let subject = cluster.nodes[SUBJECT].as_mut().unwrap();
+    subject.set_sync_overlap(true);
+    cluster.stalled_tasks = vec![Task::Log, Task::Sync];
+    cluster.finalize_blocks(3);
+    assert_eq!(cluster.get_store(SUBJECT).get_tip().height, stalled_height);
+    let mut subject = cluster.nodes[SUBJECT].take().unwrap();
+    cluster.finalize_blocks(3);
+
+    let store = &cluster.get_reference().block_store;
+    let finalization = store.get_latest_finalization().unwrap();
+    let last_height = finalization.header.height;
+    let get_block = |height| {
+        store
+            .get_block(Height(height))
+            .unwrap()
+            .into_option()
+            .unwrap()
+    };
+    let blocks = Vec::from_iter((stalled_height.0 + 1..=last_height.0).map(get_block));
+    let validator = &mut subject.components_mut().validator;
+    assert!(validator.has_withheld_effects());
+    validator
+        .import_blocks(cluster.get_now(), &blocks, Some(finalization))
+        .unwrap();
+    cluster.nodes[SUBJECT] = Some(subject);
+    assert_eq!(cluster.get_store(SUBJECT).get_tip().height, last_height);
+
+    cluster.stalled_tasks.clear();
+    cluster.finalize_blocks(3);
+    cluster.assert_complete_history();
 }
