@@ -205,7 +205,11 @@ impl Command {
                 let directory = TempDir::new()?;
                 let network = part.open_network()?.copy_to(directory.path())?;
                 let load = LoadGenerator::new(&network, network.list_validators_on(&part.hosts)?)?;
-                let clock = part.create_clock()?;
+                part.create_clock()?;
+                load.connect_clients();
+                let clock = part
+                    .create_clock()
+                    .context("the clients connected too late")?;
                 announce_load(&network.workload, &clock);
                 load.run(clock, &part.network.options.output_directory)?;
             }

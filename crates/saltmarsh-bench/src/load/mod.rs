@@ -87,8 +87,8 @@ impl<'a> LoadGenerator<'a> {
         })
     }
 
-    /// Waits until the clients have connected, which [`Self::run`] otherwise does as time allows.
-    fn connect_clients(&self) {
+    /// Waits until the clients have connected. It precedes [`Self::run`].
+    pub fn connect_clients(&self) {
         self.runtime.block_on(self.clients.connect_all());
     }
 
@@ -152,7 +152,6 @@ impl Session {
 
     async fn send_load(self: &Arc<Self>) {
         tokio::join!(
-            self.clients.connect_all(),
             self.dispatch_reads(),
             self.dispatch_proof_requests(),
             async {
