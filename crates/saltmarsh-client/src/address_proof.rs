@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use rand::seq::SliceRandom;
 use saltmarsh_api::{AddressProof, IdentityQuery, IdentityResponse, paths};
 use saltmarsh_crypto::{Digest, generate_seed, hash_bytes};
 use saltmarsh_types::Epoch;
@@ -18,12 +19,19 @@ use tokio::time::Instant;
 use crate::client::SharedState;
 use crate::endpoint::{AddressVerifier, Endpoint, VerificationError};
 use crate::finality::build_transition_request;
+use crate::retry::create_generator;
 use crate::{Client, ClientError, Request};
 
 /// How long a new connection waits for the epochs of the other validators.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long further connections rely on those epochs.
 const PROBE_LIFETIME: Duration = Duration::from_secs(10);
+/// How long the open connections get to supply a recent block, which makes a probe unnecessary.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+const REFRESH_SOURCE_COUNT: usize = 3;
+/// A probe first asks this many endpoints more than it needs, and the others after [`FIRST_WAVE_TIMEOUT`].
+const SPARE_ENDPOINT_COUNT: usize = 12;
+const FIRST_WAVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// With f = 0, the holder of a retired key would otherwise confirm its own epoch.
 const MIN_ANSWER_COUNT: usize = 2;
 
@@ -141,14 +149,29 @@ impl Client {
         Ok(())
     }
 
-    /// Follows the transitions of all endpoints, until f + 1 have proven their addresses and have no
-    /// later ones, all have answered or failed, or [`PROBE_TIMEOUT`] elapses.
+    /// Returns whether a connection that is already verified has supplied a recent block.
+    async fn refresh_latest_block(&self) -> bool {
+        let dispatch = &self.shared.dispatch;
+        let endpoints = dispatch.pool.list_endpoints();
+        let mut sources = endpoints.to_vec();
+        sources.retain(|endpoint| endpoint.has_verified_connection());
+        sources.shuffle(&mut create_generator());
+        let attempts = sources.iter().take(REFRESH_SOURCE_COUNT);
+        let attempts = attempts.map(|endpoint| self.verify_latest_block(endpoint));
+        let refresh = FuturesUnordered::from_iter(attempts).any(async |_| self.has_recent_block());
+        let timeout = REFRESH_TIMEOUT + dispatch.get_local_delay().min(PROBE_TIMEOUT);
+        tokio::time::timeout(timeout, refresh).await == Ok(true)
+    }
+
+    /// Follows the transitions of the endpoints, until f + 1 have proven their addresses and have no
+    /// later ones, all have answered or failed, or each has had [`PROBE_TIMEOUT`] to answer.
     async fn probe_epochs(&self) {
         let mut probed_at = self.shared.epochs_probed_at.lock().await;
         let endpoints = self.shared.dispatch.pool.list_endpoints();
         if endpoints.len() < MIN_ANSWER_COUNT
             || self.has_recent_block()
             || probed_at.is_some_and(|time| time.elapsed() < PROBE_LIFETIME)
+            || self.refresh_latest_block().await
         {
             return;
         }
@@ -164,20 +187,33 @@ impl Client {
                 .has_configured_url(probe.validator);
             (is_configured || self.check_proof(&probe, &signed).is_ok()).then_some(())
         };
-        let mut attempts = FuturesUnordered::new();
-        for endpoint in endpoints.iter() {
-            attempts.push(probe_endpoint(endpoint.build_probe()));
-        }
-        let collect_answers = async {
-            let mut answer_count = 0;
-            while answer_count < MIN_ANSWER_COUNT.max(self.validator_set().max_faulty() + 1)
-                && let Some(answer) = attempts.next().await
-            {
-                answer_count += usize::from(answer.is_some());
+        let mut unasked = endpoints.to_vec();
+        unasked.shuffle(&mut create_generator());
+        let (mut attempts, mut answer_count) = (FuturesUnordered::new(), 0);
+        let (mut spare_count, started_at) = (SPARE_ENDPOINT_COUNT, Instant::now());
+        let mut asked_at = started_at;
+        loop {
+            let required_count = MIN_ANSWER_COUNT.max(self.validator_set().max_faulty() + 1);
+            if answer_count >= required_count {
+                break;
             }
-        };
-        // A validator must remain usable while the others are down.
-        let _ = tokio::time::timeout(PROBE_TIMEOUT, collect_answers).await;
+            while answer_count + attempts.len() < required_count + spare_count
+                && let Some(endpoint) = unasked.pop()
+            {
+                attempts.push(probe_endpoint(endpoint.build_probe()));
+                asked_at = Instant::now();
+            }
+            let deadline = match unasked.is_empty() {
+                true => asked_at + PROBE_TIMEOUT,
+                false => started_at + FIRST_WAVE_TIMEOUT,
+            };
+            match tokio::time::timeout_at(deadline, attempts.next()).await {
+                Ok(Some(answer)) => answer_count += usize::from(answer.is_some()),
+                Err(_) if !unasked.is_empty() => spare_count = endpoints.len(),
+                // A validator must remain usable while the others are down.
+                Ok(None) | Err(_) => break,
+            }
+        }
         *probed_at = Some(Instant::now());
     }
 }

@@ -234,6 +234,10 @@ impl Dispatch {
         state.submissions.remove(&id);
     }
 
+    pub fn get_local_delay(&self) -> Duration {
+        self.state.lock().dispatcher.get_local_delay()
+    }
+
     pub fn expects_acknowledgement(&self) -> bool {
         let dispatcher = &self.state.lock().dispatcher;
         dispatcher.expects_acknowledgement(self.created_at.elapsed())

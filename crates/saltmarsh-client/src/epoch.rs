@@ -314,7 +314,10 @@ impl Client {
     }
 
     /// Returns the finalized height of `endpoint`, after following the transitions up to it.
-    async fn verify_latest_block(&self, endpoint: &Endpoint) -> Result<Height, ClientError> {
+    pub(crate) async fn verify_latest_block(
+        &self,
+        endpoint: &Endpoint,
+    ) -> Result<Height, ClientError> {
         let request = Request::new(paths::NETWORK, &[], ());
         let response = endpoint.send_request(&request).await?;
         let height = response.parse_json::<NetworkResponse>()?.finalized_height;

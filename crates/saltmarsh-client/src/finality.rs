@@ -54,12 +54,18 @@ impl Finality {
         self.restarts.read().clone()
     }
 
-    /// Refuses the later finalizations that the verified `history` shows to be reversed.
+    /// Forgets and refuses the finalizations that the verified `history` shows to be reversed.
     pub fn add_restart_history(&self, history: &RestartHistory) {
         let mut restarts = self.restarts.write();
         if history.extends(&restarts) {
             *restarts = Arc::new(history.clone());
         }
+        drop(restarts);
+        let is_reversed = |cached: &VerifiedFinalization| self.is_reversed(cached.header());
+        self.slots
+            .lock()
+            .retain(|_, slot| !slot.get_finalization().is_some_and(is_reversed));
+        self.highest.lock().take_if(|highest| is_reversed(highest));
     }
 
     /// Whether `header` cannot descend from the restart block at or below its height.
@@ -231,9 +237,7 @@ impl Client {
         let download = async {
             if response.attachment.is_some() {
                 // The attached certificate may be waiting for this client's own scheduler (C6).
-                let dispatch = &self.shared.dispatch;
-                tokio::time::sleep(dispatch.update(|dispatcher, _| dispatcher.get_local_delay()))
-                    .await;
+                tokio::time::sleep(self.shared.dispatch.get_local_delay()).await;
             }
             Box::pin(self.download_finalization(height, response)).await
         };
@@ -276,8 +280,11 @@ impl Client {
         height: Height,
         claim: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
-        let request = Request::new(paths::FINALIZATION, &[&height], ())
-            .with_bulk_lane(MAX_FINALIZATION_BYTES);
+        // It uses the connection of the claim, as an attachment does. A late client must not open another.
+        let request = Request {
+            max_response_bytes: MAX_FINALIZATION_BYTES,
+            ..Request::new(paths::FINALIZATION, &[&height], ())
+        };
         let endpoint = self
             .shared
             .dispatch
@@ -386,10 +393,36 @@ impl Client {
 mod tests {
     use saltmarsh_types::View;
     use saltmarsh_types::testing::{
-        TestConfig, TestNetwork, build_restart_record, certify_restart,
+        TestChain, TestConfig, TestNetwork, build_restart_record, certify_restart,
     };
 
     use super::*;
+
+    #[test]
+    fn restart_removes_the_cached_finalizations_that_it_reverses() {
+        let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+        let (finality, mut chain) = (Finality::new(genesis.clone()), TestChain::new(&genesis));
+        for height in [1, 2] {
+            chain.append_block(vec![], vec![]);
+            let verified = finality.verify_finalization(&chain.certify_block(height));
+            finality
+                .get_slot(Height(height))
+                .set_finalization(verified.unwrap());
+        }
+        let (empty, header) = (
+            RestartHistory::default(),
+            Header {
+                height: Height(2),
+                view: View(100),
+                ..Header::default()
+            },
+        );
+        let record = build_restart_record(&empty, &header);
+        finality.add_restart_history(&certify_restart(&empty, record, genesis.validator_set()));
+        assert!(finality.get_slot(Height(1)).is_filled());
+        assert!(!finality.get_slot(Height(2)).is_filled());
+        assert!(finality.get_latest_finalization().is_none());
+    }
 
     #[test]
     fn a_block_from_the_restart_height_on_with_an_earlier_view_is_reversed() {

@@ -76,6 +76,12 @@ impl LaneConnections {
         entry.lease.clone()
     }
 
+    /// Whether the next request probably needs no proof of the server's address.
+    pub fn has_verified_connection(&self) -> bool {
+        let first = self.entries.first();
+        first.is_some_and(|entry| matches!(entry.lease.0.peek(), Some(Ok(_))))
+    }
+
     /// A pinned lane keeps its closed connection, so that no other server answers in place of the first.
     pub fn remove_connection(&mut self, lease: &ConnectionLease) {
         let is_kept = |entry: &Entry| self.is_pinned || !Arc::ptr_eq(&entry.lease.0, &lease.0);

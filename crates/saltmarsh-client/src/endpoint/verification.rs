@@ -56,6 +56,10 @@ impl Endpoint {
         Self::new(self.validator, &self.url, None, self.settings.clone(), None)
     }
 
+    pub fn has_verified_connection(&self) -> bool {
+        self.connections.lock()[Lane::Interactive as usize].has_verified_connection()
+    }
+
     pub(super) fn open_connection(&self, address: &Address) -> PendingClient {
         let build_client = |reconnection| {
             self.settings

@@ -33,7 +33,8 @@ impl AcknowledgedEntries {
         let mut is_attachment_expected = true;
         if self.list_awaited_entries().all(|entry| entry.is_copy) {
             if self.list_awaited_entries().next().is_some() {
-                tokio::time::sleep(COPY_ANSWER_DELAY).await;
+                let local_delay = client.shared.dispatch.get_local_delay();
+                tokio::time::sleep(COPY_ANSWER_DELAY + local_delay).await;
             }
             if self.list_awaited_entries().next().is_none() {
                 return self.entries.clear();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use saltmarsh_client::*;
 
 use crate::mock::Behavior;
-use crate::support::{Fixture, PAYEE, wait_until};
+use crate::support::{Fixture, PAYEE, start_clock_ticks, wait_until};
 
 const MOVED: ValidatorId = ValidatorId(1);
 /// The indexes of the mocks at the successive addresses of [`MOVED`].
@@ -316,4 +316,42 @@ async fn validator_that_signs_no_address_needs_a_url() {
     let url = fixture.network.list_endpoints().remove(PREVIOUS_INDEX).url;
     let account = create_lone_client(&fixture, url).get_account(PAYEE).await;
     assert_eq!(account.unwrap().balance, 5);
+}
+
+/// Returns a client that has a token and no `url` for each validator.
+fn create_unconfigured_client(fixture: &Fixture) -> Client {
+    let mut endpoints = fixture.network.list_endpoints();
+    for endpoint in &mut endpoints {
+        (endpoint.token, endpoint.url) = (Some("secret".into()), None);
+    }
+    let options = ClientOptions {
+        endpoints,
+        read_timeout: Duration::from_secs(60),
+        ..ClientOptions::default()
+    };
+    Client::new(fixture.client.genesis().clone(), options).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_connection_probes_other_validators_and_not_all_of_them() {
+    start_clock_ticks();
+    let fixture = Fixture::start(31).await;
+    let client = create_unconfigured_client(&fixture);
+    let count_proofs = || -> usize {
+        let validators = fixture.network.validators.iter();
+        validators.map(|entry| *entry.proof_count.lock()).sum()
+    };
+    let read_at = async |id| client.pin_validator(ValidatorId(id)).get_supply().await;
+    read_at(0).await.unwrap();
+    // Its own, f + 1 and the spare ones.
+    assert!(count_proofs() <= 1 + 11 + 12, "{}", count_proofs());
+    // The probe expires, and the first connection stays in use.
+    for _ in 0..12 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        read_at(0).await.unwrap();
+    }
+    fixture.settle_amounts(&[1]).await;
+    let previous_count = count_proofs();
+    read_at(1).await.unwrap();
+    assert_eq!(count_proofs() - previous_count, 1);
 }

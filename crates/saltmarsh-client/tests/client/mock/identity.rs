@@ -14,6 +14,7 @@ pub(super) async fn get_identity(
     State(validator): State<Arc<MockValidator>>,
     Query(query): Query<IdentityQuery>,
 ) -> Json<IdentityResponse> {
+    *validator.proof_count.lock() += 1;
     let (state, behavior) = (validator.ledger.state(), validator.get_behavior());
     let genesis = state.chain.transitions.genesis();
     let set = match behavior {

@@ -122,6 +122,8 @@ pub struct MockValidator {
     /// Whether it ignores a request body without a length, as behind some proxies.
     pub drops_open_bodies: Mutex<bool>,
     pub stream_count: Mutex<usize>,
+    /// The requests for a proof of its address.
+    pub proof_count: Mutex<usize>,
     index: usize,
     /// The session ID and height of each certificate that was attached to an acknowledgement.
     pub attachments: Mutex<std::collections::HashSet<(String, u64)>>,
@@ -208,6 +210,7 @@ impl MockNetwork {
                 lacks_stream_route: Mutex::default(),
                 drops_open_bodies: Mutex::default(),
                 stream_count: Mutex::default(),
+                proof_count: Mutex::default(),
                 ledger: ledger.clone(),
                 behavior: Mutex::new(Behavior::Honest),
                 round_trip,
