@@ -1,6 +1,7 @@
 # The client's streams and retry budget
 
 This replaces the rules C2, C3 and C5 of [the dispatcher](client-dispatch.md). The choice of the primary, C6 and C7 stay.
+[The connection budget](client-connections.md) came later, and doubled the rate of copies.
 
 ## Problem
 

@@ -35,7 +35,7 @@ const SCHEDULER_WAIT_COUNT: u32 = 8;
 /// Health checks continue for this long after a read.
 const READ_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 /// In batches.
-const COPY_LIMIT: RateLimit = RateLimit::new(1, 4);
+const COPY_LIMIT: RateLimit = RateLimit::new(2, 8);
 
 /// After each call that takes `&mut self`, the caller performs the actions of
 /// [`Self::poll_action`], and arranges a call of [`Self::handle_timeout`] at [`Self::get_deadline`].
@@ -154,7 +154,7 @@ impl Dispatcher {
         if let Some(validator) = request.first_validator
             && self.get_primary() != Some(validator)
             // The client may be late because it lacks CPU time, and a handshake would take more.
-            && self.get_local_delay() < ACCEPTANCE_TIMEOUT
+            && !self.validators.is_client_late
             && !self.has_late_batch(now)
             && self.validators.admit_named_validator(now, validator)
         {
@@ -190,7 +190,9 @@ impl Dispatcher {
     /// C6. Records that the client's timer ran `delay` after its deadline.
     pub fn record_timer_delay(&mut self, delay: Duration) {
         // A suspended process has one long delay, which says nothing about later requests.
-        self.timer_delay = delay.min(FINALITY_ALLOWANCE).max(self.timer_delay / 2);
+        let max_delay = FINALITY_ALLOWANCE.max(2 * self.timer_delay);
+        self.timer_delay = delay.min(max_delay).max(self.timer_delay / 2);
+        self.validators.is_client_late = self.get_local_delay() >= ACCEPTANCE_TIMEOUT;
     }
 
     /// Returns how much the client's own lack of CPU time may delay a request.
@@ -211,7 +213,10 @@ impl Dispatcher {
                 self.validators.record_health(now, validator, is_ready);
                 self.run_health_checks(now);
             }
-            None => self.handle_failure(now, validator, Failure::Down),
+            None => {
+                self.validators.refund_refused_check(now, validator);
+                self.handle_failure(now, validator, Failure::Down);
+            }
         }
     }
 
@@ -328,8 +333,12 @@ impl Dispatcher {
         submission.expect("a submission is removed together with its position")
     }
 
+    fn get_timely_latency(&self) -> Duration {
+        self.config.block_interval + FINALITY_ALLOWANCE
+    }
+
     fn get_finality_timeout(&self) -> Duration {
-        self.config.block_interval + FINALITY_ALLOWANCE + self.get_local_delay()
+        self.get_timely_latency() + self.get_local_delay()
     }
 
     fn get_acceptance_timeout(&self, validator: ValidatorId) -> Duration {

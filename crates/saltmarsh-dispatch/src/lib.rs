@@ -2,7 +2,7 @@
 //! the SDK and the simulator run the same [`Dispatcher`]. Its decisions affect latency and load,
 //! never a result: the SDK verifies every answer.
 //!
-//! - **C1 Primary.** Each batch goes to one near validator. One batch per second is also *copied* to
+//! - **C1 Primary.** Each batch goes to one near validator. Two batches per second are also *copied* to
 //!   a backup, which protects an occasional payer and shows a busy one whether the network works.
 //! - **C2 Limit.** A batch has at most two attempts in any second. Only the confirmation of a
 //!   refusal or an expiry, which needs f + 1 validators, is exempt.
@@ -17,9 +17,12 @@
 //!   CPU time does not answer it with more requests and connections.
 //! - **C7 Pacing.** Batches that became late during an outage of the whole network are sent at the rate
 //!   at which they were submitted, so that new batches do not queue behind them.
+//! - **C8 Connection budget.** A new connection and a suspicion each cost a token. A timely batch earns
+//!   one, so neither a slow network nor a slow client can refill the budget.
 //!
-//! `journal/client-dispatch.md` and `journal/client-streams.md` have the measurements.
+//! `journal/client-dispatch.md`, `journal/client-streams.md` and `journal/client-connections.md` have the measurements.
 
+mod budget;
 mod detector;
 mod dispatcher;
 mod interface;

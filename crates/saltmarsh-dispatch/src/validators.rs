@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use saltmarsh_types::{RateLimit, TokenBucket, ValidatorId};
 
+use crate::budget::ConnectionBudget;
 use crate::{Failure, Time};
 
 /// The longest round trip of a near validator, and the least gain for which the primary changes.
@@ -29,6 +30,10 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(30);
 /// The limit of health checks, each of which may open a connection.
 const CHECK_LIMIT: RateLimit = RateLimit::new(4, 40);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A check that fails within this time was refused, so it has not used the connection budget.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client without a primary may have this many checks open, whatever its connection budget.
+const MIN_OPEN_CHECK_COUNT: usize = 2;
 /// A caller's choice of validator opens one connection per this many seconds.
 const NAMED_CONNECTION_COST: usize = 2;
 const NAMED_CONNECTION_LIMIT: RateLimit = RateLimit::new(1, 4 * NAMED_CONNECTION_COST as u64);
@@ -52,6 +57,8 @@ struct Entry {
     random_rank: u64,
     /// The minimum since its last failure.
     round_trip: Option<Duration>,
+    /// Whether `round_trip` includes a measurement from a time at which the client was not late.
+    is_round_trip_reliable: bool,
     /// The start of its last health check, or its last failure.
     checked_at: Option<Time>,
     is_checking: bool,
@@ -59,8 +66,8 @@ struct Entry {
     needs_check: bool,
     /// Whether it has passed a health check since the last primary was lost.
     is_candidate: bool,
-    /// Until when its connection is open because the caller named it.
-    named_until: Time,
+    /// Until when its connection is open because of a request.
+    connected_until: Time,
     down_duration: Duration,
     down_until: Time,
     throttled_until: Time,
@@ -107,6 +114,9 @@ pub(crate) struct ValidatorTable {
     named_connection_limiter: TokenBucket,
     backup_limiter: TokenBucket,
     unsent_checks: VecDeque<ValidatorId>,
+    pub budget: ConnectionBudget,
+    /// Whether the client's own delay exceeds the differences between round trips (C6).
+    pub is_client_late: bool,
 }
 
 impl ValidatorTable {
@@ -163,20 +173,51 @@ impl ValidatorTable {
         let Some(entry) = entry.filter(|entry| entry.is_healthy(now)) else {
             return false;
         };
-        let (needs_check, is_connected) = (entry.needs_check, now < entry.named_until);
+        let (needs_check, is_connected) = (entry.needs_check, self.is_connected(now, validator));
         if needs_check && !entry.is_checking {
             self.start_check(now, validator, RESERVED_CHECK_COUNT);
         }
-        let is_admitted = !needs_check
+        !needs_check
             && (is_connected
-                || self.list_members(now).contains(&validator)
-                || self
-                    .named_connection_limiter
-                    .try_consume_tokens(NAMED_CONNECTION_COST, now));
-        if is_admitted {
-            self.get_entry(validator).named_until = now + CONNECTION_IDLE_TIMEOUT;
+                || (self.budget.has_spare_token()
+                    && self
+                        .named_connection_limiter
+                        .try_consume_tokens(NAMED_CONNECTION_COST, now)))
+    }
+
+    fn is_connected(&self, now: Time, validator: ValidatorId) -> bool {
+        let entry = self.entries.get(&validator);
+        self.primary == Some(validator)
+            || entry.is_some_and(|entry| now < entry.connected_until)
+            || self.list_members(now).contains(&validator)
+    }
+
+    /// C8. Returns a filter for the validators that are connected, or for which the budget suffices.
+    pub fn build_budget_filter(&self, now: Time) -> impl Fn(ValidatorId) -> bool {
+        let members = (now < self.budget.get_token_time()).then(|| self.list_members(now));
+        move |validator| {
+            members.as_ref().is_none_or(|members| {
+                members.contains(&validator) || now < self.entries[&validator].connected_until
+            })
         }
-        is_admitted
+    }
+
+    /// Charges the budget if a request to `validator` opens a connection.
+    pub fn record_request(&mut self, now: Time, validator: ValidatorId) {
+        if !self.is_connected(now, validator) {
+            self.budget.consume_token(now);
+        }
+        if let Some(entry) = self.entries.get_mut(&validator) {
+            entry.connected_until = now + CONNECTION_IDLE_TIMEOUT;
+        }
+    }
+
+    /// Refunds the token of a health check that has just failed, unless it has timed out.
+    pub fn refund_refused_check(&mut self, now: Time, validator: ValidatorId) {
+        let entry = self.entries.get(&validator);
+        if entry.is_some_and(|entry| entry.was_checked_within(now, REFUSAL_TIMEOUT)) {
+            self.budget.refund_token();
+        }
     }
 
     pub fn get_round_trip(&self, validator: ValidatorId) -> Option<Duration> {
@@ -232,6 +273,8 @@ impl ValidatorTable {
 
     pub fn record_round_trip(&mut self, validator: ValidatorId, round_trip: Duration) {
         if let Some(entry) = self.entries.get_mut(&validator) {
+            entry.is_round_trip_reliable = !self.is_client_late
+                || (entry.is_round_trip_reliable && entry.round_trip.is_some());
             entry.round_trip = Some(entry.get_distance().min(round_trip));
         }
     }
@@ -299,6 +342,7 @@ impl ValidatorTable {
                 entry.down_duration =
                     (entry.down_duration * 2).clamp(MIN_DOWN_DURATION, MAX_DOWN_DURATION);
                 (entry.down_until, entry.needs_check) = (now + entry.down_duration, true);
+                entry.connected_until = Time::ZERO;
             }
             Failure::Faulty => entry.penalized_until = now + PENALTY_DURATION,
         }
@@ -386,6 +430,7 @@ impl ValidatorTable {
         for _ in 0..CHECKS_PER_ROUND {
             let (validator, reserved_count) = match self.primary {
                 None => (self.find_possible_primary(now), 0),
+                Some(_) if self.is_client_late || !self.budget.has_spare_token() => return,
                 Some(_) => (self.find_possibly_near_validator(now), RESERVED_CHECK_COUNT),
             };
             if !validator.is_some_and(|validator| self.start_check(now, validator, reserved_count))
@@ -393,18 +438,20 @@ impl ValidatorTable {
                 return;
             }
         }
-        self.next_round_at = now + ROUND_INTERVAL;
+        if !self.is_client_late {
+            self.next_round_at = now + ROUND_INTERVAL;
+        }
     }
 
-    /// Returns whether the rate limit permitted the check.
+    /// Returns whether the rate limit and the budget permitted the check.
     fn start_check(&mut self, now: Time, validator: ValidatorId, reserved_count: usize) -> bool {
-        if self
-            .check_limiter
-            .get_refill_time(1 + reserved_count, now)
-            .is_some()
-        {
+        let open_checks = self.entries.values().filter(|entry| entry.is_checking);
+        let is_essential = self.primary.is_none() && open_checks.count() < MIN_OPEN_CHECK_COUNT;
+        let refill_at = self.check_limiter.get_refill_time(1 + reserved_count, now);
+        if refill_at.is_some() || !(is_essential || self.build_budget_filter(now)(validator)) {
             return false;
         }
+        self.record_request(now, validator);
         self.check_limiter.consume_tokens(1, now);
         let entry = self.get_entry(validator);
         (entry.is_checking, entry.checked_at) = (true, Some(now));
@@ -436,6 +483,7 @@ impl ValidatorTable {
         let is_measured = |entry: &&Entry| {
             entry.is_checking
                 || (entry.round_trip.is_some()
+                    && entry.is_round_trip_reliable
                     && entry.was_checked_within(now, ROUND_TRIP_LIFETIME))
         };
         let is_searching = self.entries.values().filter(is_near).count() < NEAR_VALIDATOR_COUNT

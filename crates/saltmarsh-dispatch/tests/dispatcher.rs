@@ -1,6 +1,6 @@
 //! One client against scripted validators, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltmarsh_dispatch::*;
@@ -50,6 +50,7 @@ struct Fixture {
     send_times_ms: BTreeMap<SubmissionId, Vec<u64>>,
     queue_ends_ms: BTreeMap<ValidatorId, u64>,
     checked_validators: Vec<ValidatorId>,
+    contacted_validators: BTreeSet<ValidatorId>,
 }
 
 fn get_validator(action: Action) -> ValidatorId {
@@ -100,6 +101,7 @@ impl Fixture {
             send_times_ms: BTreeMap::new(),
             queue_ends_ms: BTreeMap::new(),
             checked_validators: Vec::new(),
+            contacted_validators: BTreeSet::new(),
         }
     }
 
@@ -134,6 +136,7 @@ impl Fixture {
     fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             while let Some(action) = self.dispatcher.poll_action() {
+                self.contacted_validators.insert(get_validator(action));
                 match action {
                     Action::CheckHealth(validator) => self.checked_validators.push(validator),
                     Action::Submit(id) | Action::Copy(id) => {
@@ -269,14 +272,14 @@ impl Fixture {
 }
 
 #[test]
-fn uses_a_near_validator_and_copies_one_batch_per_second() {
+fn uses_a_near_validator_and_copies_two_batches_per_second() {
     for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
         assert_eq!(get_round_trip_ms(fixture.get_primary()), 2);
         assert_eq!(fixture.dispatcher.list_members(fixture.get_time()).len(), 4);
         fixture.submit_batches(1000, 10);
         assert_eq!(fixture.drain_batches(), FINALITY_DELAY_MS + 2);
-        // A burst of four, and one after each of nine seconds.
-        assert_eq!(fixture.batch_request_count, 1000 + 13);
+        // A burst of eight, and two per second for just under ten seconds.
+        assert_eq!(fixture.batch_request_count, 1000 + 27);
         assert_eq!(fixture.checked_validators, []);
     }
 }
@@ -426,9 +429,9 @@ fn client_that_lacks_cpu_time_ends_its_search_and_hedges_nothing() {
     fixture.submit_batches(200, 100);
     fixture.drain_batches();
     assert_eq!(fixture.checked_validators, []);
-    // One copy per second (C1).
+    // Two copies per second (C1).
     assert!(
-        fixture.batch_request_count <= 200 + 21,
+        fixture.batch_request_count <= 200 + 2 * 21,
         "{}",
         fixture.batch_request_count
     );
@@ -467,7 +470,7 @@ fn retries_do_not_grow_with_the_backlog_and_drain_it_when_validators_accept_agai
     fixture.submit_batches(2000, 5);
     // A burst of eight retries, two per second, and the copies.
     assert!(
-        fixture.batch_request_count <= 2000 + 8 + 2 * 10 + 13,
+        fixture.batch_request_count <= 2000 + 8 + 2 * 10 + 27,
         "{}",
         fixture.batch_request_count
     );
@@ -487,5 +490,54 @@ fn batches_in_the_moving_queue_of_a_validator_are_not_sent_again() {
     fixture.submit_batches(200, 10);
     assert!(fixture.drain_batches() > 1000);
     // Only the copies of C1.
-    assert_eq!(fixture.batch_request_count, 200 + 5);
+    assert_eq!(fixture.batch_request_count, 200 + 11);
+}
+
+#[test]
+fn slowness_of_all_validators_does_not_refill_the_connection_budget() {
+    // Unequal queues let batches overtake each other, which is evidence against every primary.
+    let get_queue = |id: u32| Fault::Queue(150 + u64::from(id * 37 % 200));
+    for get_fault in [get_queue, |_| Fault::Drop] {
+        for mut fixture in (0..4).map(Fixture::start) {
+            fixture.faults = (0..VALIDATOR_COUNT)
+                .map(|id| (ValidatorId(id), get_fault(id)))
+                .collect();
+            fixture.contacted_validators.clear();
+            fixture.submit_batches(800, 50);
+            let contact_count = fixture.contacted_validators.len();
+            // The members, the budget, and one connection per 10 s.
+            assert!(contact_count <= 4 + 12 + 4, "{contact_count}");
+        }
+    }
+}
+
+#[test]
+fn client_that_was_late_at_its_start_finds_a_near_validator_afterwards() {
+    for mut fixture in (0..SEED_COUNT).map(Fixture::new) {
+        fixture.local_delay_ms = 400;
+        fixture.submit_batches(30, 100);
+        let check_count = fixture.checked_validators.len();
+        assert!(check_count <= 16, "{check_count}");
+        fixture.local_delay_ms = 0;
+        fixture.submit_batches(100, 100);
+        assert_eq!(get_round_trip_ms(fixture.get_primary()), 2);
+    }
+}
+
+#[test]
+fn client_without_a_connection_budget_recovers_from_a_long_outage() {
+    let mut fixture = Fixture::start(0);
+    let set_faults = |fixture: &mut Fixture, fault| {
+        let validators = (0..VALIDATOR_COUNT).map(ValidatorId);
+        fixture.faults = validators.map(|id| (id, fault)).collect();
+    };
+    set_faults(&mut fixture, Fault::Drop);
+    fixture.submit_batches(30, 1000);
+    set_faults(&mut fixture, Fault::Down);
+    fixture.submit_batches(10, 1000);
+    fixture.faults.clear();
+    fixture.submit_batches(1, 2000);
+    assert!(!fixture.latencies_ms.is_empty());
+    fixture.advance_time(BATCH_TTL_MS / 2);
+    fixture.drain_batches();
 }

@@ -8,7 +8,7 @@ use super::placement::SELECTION_INTERVAL;
 use super::{ACCEPTANCE_TIMEOUT, Dispatcher};
 use crate::detector::{ACKNOWLEDGEMENT_SPREAD, OvertakingDetector};
 use crate::queue::IngressQueue;
-use crate::submission::{Position, Submission};
+use crate::submission::{Attempt, Position, Submission};
 use crate::{Action, AttemptId, Failure, SubmissionId, Time};
 
 const HEDGES_PER_ROUND: usize = 2;
@@ -52,18 +52,6 @@ impl Evidence {
             suspicion_limiter: TokenBucket::new(SUSPICION_LIMIT),
         }
     }
-
-    fn get_suspicion_time(&self, now: Time) -> Time {
-        let refill_at = self.suspicion_limiter.get_refill_time(SUSPICION_COST, now);
-        refill_at.unwrap_or_default()
-    }
-
-    fn admit_suspicion(&mut self, now: Time) -> bool {
-        self.get_suspicion_time(now) <= now
-            && self
-                .suspicion_limiter
-                .try_consume_tokens(SUSPICION_COST, now)
-    }
 }
 
 /// When the rules apply to one queue, unless an event intervenes.
@@ -77,6 +65,24 @@ struct Deadlines {
 }
 
 impl Dispatcher {
+    fn get_suspicion_time(&self, now: Time) -> Time {
+        let limiter = &self.evidence.suspicion_limiter;
+        let refill_at = limiter.get_refill_time(SUSPICION_COST, now);
+        let token_at = self.validators.budget.get_token_time();
+        refill_at.unwrap_or_default().max(token_at)
+    }
+
+    /// A suspicion costs a connection, because another validator becomes a member.
+    fn admit_suspicion(&mut self, now: Time) -> bool {
+        let is_admitted = self.get_suspicion_time(now) <= now;
+        if is_admitted {
+            let limiter = &mut self.evidence.suspicion_limiter;
+            limiter.consume_tokens(SUSPICION_COST, now);
+            self.validators.budget.consume_token(now);
+        }
+        is_admitted
+    }
+
     fn get_deadlines(
         &self,
         now: Time,
@@ -104,7 +110,7 @@ impl Dispatcher {
                 .max(refill_at.unwrap_or_default()),
             replace_at: overtaken_at
                 .filter(|_| self.get_primary() == Some(validator))
-                .map(|time| time.max(late_at).max(evidence.get_suspicion_time(now))),
+                .map(|time| time.max(late_at).max(self.get_suspicion_time(now))),
             move_at: overtaken_at.map(|time| time.max(stopped_at).max(evidence.next_move_at)),
         })
     }
@@ -162,7 +168,7 @@ impl Dispatcher {
 
     /// Gives `validator` no new batches, if the rate limit permits that.
     fn suspect_validator(&mut self, now: Time, validator: ValidatorId) {
-        if self.evidence.admit_suspicion(now) {
+        if self.admit_suspicion(now) {
             self.validators
                 .record_failure(now, validator, Failure::Faulty);
             self.run_health_checks(now);
@@ -180,7 +186,7 @@ impl Dispatcher {
         let queue = self.queues.get(&validator);
         let silence_start = queue.and_then(IngressQueue::get_silence_start);
         if silence_start.is_some_and(|time| time <= sent_at.saturating_sub(ACCEPTANCE_TIMEOUT))
-            && self.evidence.admit_suspicion(now)
+            && self.admit_suspicion(now)
         {
             self.evidence.hedging_since = None;
             self.handle_failure(now, validator, Failure::Down);
@@ -201,10 +207,22 @@ impl Dispatcher {
         }
     }
 
-    /// Returns the proven backup, and then all members.
-    pub(super) fn list_backups(&self, now: Time) -> impl Iterator<Item = ValidatorId> {
+    /// Returns the proven backup, and then all members. Those come last that have not delivered the
+    /// oldest batch of an overdue primary either.
+    pub(super) fn list_backups(&self, now: Time) -> impl Iterator<Item = ValidatorId> + use<> {
         let proven = self.evidence.proven_backup.into_iter();
-        proven.chain(self.list_members(now))
+        let mut backups = Vec::from_iter(proven.chain(self.list_members(now)));
+        if let Some(primary) = self.get_primary()
+            && self.is_overdue(now, primary)
+            && let Some((_, id)) = self.queues[&primary].batches.first()
+        {
+            let is_late = |attempt: &Attempt| {
+                attempt.is_open && attempt.sent_at + self.get_finality_timeout() <= now
+            };
+            let oldest = &self.submissions[id];
+            backups.sort_by_key(|&backup| oldest.find_attempt(backup).is_some_and(is_late));
+        }
+        backups.into_iter()
     }
 
     pub(super) fn select_backup(&self, now: Time, submission: &Submission) -> Option<ValidatorId> {
@@ -302,6 +320,10 @@ impl Dispatcher {
         let Some(submission) = self.take_submission(id.submission) else {
             return;
         };
+        // A newly connected validator is often prompt at first, which must not pay for the next one.
+        if now <= submission.started_at + self.get_timely_latency() && !self.has_late_batch(now) {
+            self.validators.budget.earn_token();
+        }
         let (Some(first_validator), Some(last_attempt)) =
             (submission.first_validator, submission.attempts.last())
         else {
@@ -342,6 +364,8 @@ impl Dispatcher {
         if id.validator == first_validator {
             self.evidence.missing_primary = None;
         } else if lateness.is_zero()
+            // The order in which a late client reads two answers says nothing about their senders.
+            && !self.validators.is_client_late
             && self.evidence.missing_primary.replace(first_validator) == Some(first_validator)
         {
             self.suspect_validator(now, first_validator);

@@ -111,9 +111,14 @@ impl Dispatcher {
                 && is_eligible(primary)
         });
         primary.or_else(|| {
+            let is_within_budget = self.validators.build_budget_filter(now);
+            // A confirmation needs f + 1 validators.
+            let is_exempt = submission.report_parallelism.is_some();
             self.validators.select_validator(now, |validator| {
                 let attempt_count = submission.get_attempt_count(now, validator);
-                attempt_count.filter(|_| is_eligible(validator))
+                attempt_count.filter(|_| {
+                    is_eligible(validator) && (is_exempt || is_within_budget(validator))
+                })
             })
         })
     }
@@ -197,6 +202,9 @@ impl Dispatcher {
     ) {
         let submission = self.submissions.get_mut(&id);
         let submission = submission.expect("only a pending submission gets an attempt");
+        if submission.report_parallelism.is_none() {
+            self.validators.record_request(now, validator);
+        }
         let previous = submission.find_attempt(validator).copied();
         let replaced = previous.filter(|attempt| attempt.is_open);
         self.actions
