@@ -1,6 +1,9 @@
 //! The limits that a validator derives at its start from its machine and its network. A key in the
 //! configuration file overrides the derived value.
 
+use std::fs;
+use std::path::Path;
+
 use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::Parameters;
 
@@ -34,14 +37,26 @@ impl Machine {
     pub fn detect() -> Self {
         let information = rustix::system::sysinfo();
         let physical_bytes = information.totalram as usize * information.mem_unit as usize;
-        // The file exists in a container, and contains `max` unless that has a limit.
-        let container_bytes = std::fs::read_to_string("/sys/fs/cgroup/memory.max")
-            .ok()
-            .and_then(|text| text.trim().parse().ok());
+        let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let limit_bytes = read_memory_limit(Path::new("/sys/fs/cgroup"), &membership);
         Self {
-            memory_bytes: physical_bytes.min(container_bytes.unwrap_or(usize::MAX)),
+            memory_bytes: physical_bytes.min(limit_bytes.unwrap_or(usize::MAX)),
         }
     }
+}
+
+/// Returns the lowest limit of the process's control group and its ancestors, as a container or a
+/// systemd unit sets it. `membership` is the text of `/proc/self/cgroup`.
+fn read_memory_limit(root_directory: &Path, membership: &str) -> Option<usize> {
+    let group = membership
+        .lines()
+        .find_map(|line| line.strip_prefix("0::/"));
+    Path::new(group.unwrap_or_default())
+        .ancestors()
+        .filter_map(|group| fs::read_to_string(root_directory.join(group).join("memory.max")).ok())
+        // A group without a limit has the value `max`.
+        .filter_map(|text| text.trim().parse().ok())
+        .min()
 }
 
 /// The values of the [`ApiConfig`] keys with the same names.
@@ -95,6 +110,23 @@ mod tests {
     use saltmarsh_types::Profile;
 
     use super::*;
+
+    #[test]
+    fn memory_limit_is_the_lowest_of_the_control_group_and_its_ancestors() {
+        let root = tempfile::tempdir().unwrap();
+        for (group, limit) in [("", "9000"), ("slice", "4000"), ("slice/unit", "max")] {
+            let directory = root.path().join(group);
+            fs::create_dir_all(&directory).unwrap();
+            fs::write(directory.join("memory.max"), format!("{limit}\n")).unwrap();
+        }
+        for (membership, expected_bytes) in [("1:cpu:/\n0::/slice/unit\n", 4000), ("0::/\n", 9000)]
+        {
+            assert_eq!(
+                read_memory_limit(root.path(), membership),
+                Some(expected_bytes)
+            );
+        }
+    }
 
     #[test]
     fn limits_follow_the_machine_and_the_network() {
