@@ -78,7 +78,9 @@ With 151 validators and `--duration-s 12 --onset-s 2`, nothing got worse:
 | Before | 1,290; 2,390 | 1,381; 3,146 | 1,695; 1,718 |
 | After | 1,290; 2,100 | 1,333; 2,189 | 1,413; 1,692 |
 
-**Not built.** A short term for a leader with a lasting backlog would bound the imitation of a slow network. A validator's own send queue would be evidence that no leader can forge.
+The [term limit](term-limit.md) later bounded the imitation of a slow network.
+
+**Not built.** A validator's own send queue would be evidence that no leader can forge.
 
 ## Goodput
 

@@ -117,6 +117,10 @@ impl FlowControl {
             && 2.0 * self.chain_bytes >= self.normal_chain_bytes
     }
 
+    pub fn is_backlogged(&self) -> bool {
+        self.load != Load::Normal
+    }
+
     pub fn is_saturated(&self) -> bool {
         matches!(self.load, Load::Saturated(_))
     }

@@ -117,6 +117,16 @@ impl RelayLimits {
         RateLimit::new(rate.min(self.max_chain_rate / 6), 0)
     }
 
+    /// The rate of the [term limit](super::term_limit), which links of 100 Mbit/s carry: 1.67 MB/s.
+    pub fn get_full_rate(self, cost: usize) -> RateLimit {
+        self.get_service_rate(cost, 2 * MIN_FULL_BUDGET_BYTES, Duration::ZERO)
+    }
+
+    /// The term limit has not ended a longer term: 24 s.
+    pub fn max_slow_term_duration(self) -> Duration {
+        self.base_timeout * 40
+    }
+
     /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.
     pub fn witness_count(self) -> usize {
         let count = MAX_WITNESS_COUNT.min(self.validator_count.isqrt() + 2);

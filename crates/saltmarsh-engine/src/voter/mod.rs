@@ -156,10 +156,16 @@ impl Voter {
         chain: &mut Chain,
         step_consensus: impl FnOnce(&mut Consensus, &mut LedgerApplication<'_>) -> UnsyncedEffects,
     ) -> Option<UnsyncedEffects> {
-        let censored_term = chain.services().relay_channel.lock().censored_term.take();
+        let mut channel = chain.services().relay_channel.lock();
+        let (censored_term, exhausted_term) =
+            (channel.censored_term.take(), channel.exhausted_term.take());
+        drop(channel);
         let consensus = self.consensus.as_mut().ok()?;
         if let Some(term) = censored_term {
             consensus.report_censorship(term);
+        }
+        if let Some(term) = exhausted_term {
+            consensus.end_own_term(term);
         }
         Some(step_consensus(consensus, &mut chain.get_application()))
     }

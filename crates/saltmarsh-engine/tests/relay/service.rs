@@ -400,16 +400,18 @@ fn assert_verdicts_on_latency(inclusion_ms: u64, finality_ms: u64, verdict_count
 
 #[test]
 fn inclusion_and_finality_share_one_budget_whose_excess_counts_for_the_whole_term() {
-    for (inclusion_ms, finality_ms, verdict_count) in [(400, 700, 0), (800, 300, 0), (850, 700, 15)]
+    for (inclusion_ms, finality_ms, verdict_count) in
+        [(400, 700, 0), (800, 300, 0), (800, 700, 11), (850, 700, 15)]
     {
         assert_verdicts_on_latency(inclusion_ms, finality_ms, verdict_count);
     }
 }
 
-/// A witness's budget starts when its copy arrives, so the last four are within it.
+/// Expected failure: a witness's budget starts when its copy arrives, so the last four are within it.
 #[test]
-fn majority_suspects_a_leader_that_finalizes_a_batch_after_1500_ms() {
-    assert_verdicts_on_latency(800, 700, 11);
+#[should_panic(expected = "wrong number of verdicts")]
+fn every_validator_suspects_a_leader_that_finalizes_a_batch_after_1500_ms() {
+    assert_verdicts_on_latency(800, 700, 15);
 }
 
 #[test]
@@ -454,7 +456,43 @@ fn required_rate_follows_the_measured_time_to_finality() {
             network.submit_batch(1 + index % 150, 0, 10);
         }
         network.run_for(400);
+        // After a slow term, the term limit does not interfere.
+        network.propose_batches(400, &[]);
+        network.start_term(0);
         let has_verdict = (0..5).any(|_| network.propose_honestly(interval_ms) > 0);
         assert_eq!(has_verdict, expects_verdict, "interval_ms {interval_ms}");
     }
+}
+
+/// Each leader serves 1.1 MB/s fairly, which only the term limit forbids.
+#[test]
+fn leader_reaches_the_term_limit_before_any_verdict_and_later_after_a_slow_term() {
+    let mut network = Network::new(151);
+    for index in 0..300 {
+        network.submit_batch(1 + index % 150, 0, 1000);
+    }
+    for expected_ms in [960..1800, 3840..4800] {
+        let started_at_ms = network.now_ms;
+        while network.nodes[0]
+            .channel
+            .lock()
+            .exhausted_term
+            .take()
+            .is_none()
+        {
+            assert_eq!(network.propose_honestly(150), 0);
+            assert!(network.now_ms < started_at_ms + expected_ms.end);
+        }
+        assert!(network.now_ms >= started_at_ms + expected_ms.start);
+        network.start_term(0);
+    }
+}
+
+#[test]
+fn leader_that_ignores_the_term_limit_is_suspected() {
+    let mut network = Network::new(151);
+    for index in 0..300 {
+        network.submit_batch(1 + index % 150, 0, 1000);
+    }
+    assert!((0..40).any(|_| network.propose_honestly(150) > 0));
 }

@@ -182,7 +182,7 @@ fn get_relay_bytes_per_cost(report: &ScenarioReport) -> f64 {
 }
 
 /// The leaders of `crash` are honest, and those of `nullify` include every batch.
-/// The last disturbance limits the throughput to less than the load.
+/// The last two disturbances limit the throughput to less than the load.
 #[test]
 fn late_validators_suspect_no_censorship_and_relay_no_more_per_batch() {
     let disturbances = [
@@ -192,6 +192,7 @@ fn late_validators_suspect_no_censorship_and_relay_no_more_per_batch() {
         "--relay-delay-ms 100 --consensus-delay-ms 300",
         "--relay-delay-ms 400 --consensus-delay-ms 200",
         "--cpu-percent 0.6",
+        "--cpu-percent 0.6 --protocol-version 5",
     ];
     for attack in ["crash", "nullify"] {
         let command = format!(

@@ -135,20 +135,22 @@ fn silent_leaders_stay_within_the_bounds_in_another_order() {
     );
 }
 
-/// With this genesis, faulty validators lead for nearly the whole run.
+/// With the genesis of version 4, faulty validators lead for nearly the whole run.
 #[test]
 fn censor_of_the_largest_participant_stays_within_the_bounds_under_the_latest_protocol() {
-    assert_within_latency_bounds(
-        "censor-largest --transfers-per-s 500 --duration-s 120 --protocol-version 5",
-    );
+    for version in [4, 5] {
+        assert_within_latency_bounds(&format!(
+            "censor-largest --transfers-per-s 500 --duration-s 120 --protocol-version {version}"
+        ));
+    }
 }
 
-/// The leader sends 2.4 times the payload of 5.7 MB/s.
+/// Even without an attack, the leader sends 11.5 MB/s for this load.
 #[test]
 fn late_votes_do_not_limit_the_payload_below_the_capacity() {
     let report = run_scenario(
         "stale-votes --link-mbit-s 1000 --batch-size 1 --transfers-per-s 8000 --duration-s 10 \
-         --max-sent-kb-per-s 15000",
+         --max-sent-kb-per-s 12000",
     );
     assert_eq!(report.load.unacknowledged_count, 0, "{report}");
     assert!(
@@ -159,17 +161,44 @@ fn late_votes_do_not_limit_the_payload_below_the_capacity() {
 
 #[test]
 fn overload_on_narrow_links_replaces_no_honest_leader() {
-    let report =
-        run_scenario("crash --transfers-per-s 80000 --link-mbit-s 50 --duration-s 8 --onset-s 2");
-    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
-    assert_eq!(
-        report.count_failed_honest_terms(),
-        0,
-        "honest terms failed: {report}"
-    );
+    for version in [3, 5] {
+        let report = run_scenario(&format!(
+            "crash --transfers-per-s 80000 --link-mbit-s 50 --duration-s 8 --onset-s 2 --protocol-version {version}"
+        ));
+        assert_eq!(report.load.unacknowledged_count, 0, "{report}");
+        assert_eq!(
+            report.count_failed_honest_terms(),
+            0,
+            "honest terms failed: {report}"
+        );
+    }
 }
 
 #[test]
 fn twenty_padders_starve_no_participant_at_the_full_load() {
     assert_within_latency_bounds("many-padders --validators 16 --duration-s 25 --padding-factor 2");
+}
+
+/// Each leader carries less than the load, or leaves the largest participant less than it needs.
+#[test]
+fn leaders_that_imitate_narrow_links_lose_their_terms() {
+    let commands = [
+        "throttle",
+        "late-throttle",
+        "padded-throttle --throttled-kb-per-s 500",
+        "padded-throttle --throttled-kb-per-s 1000",
+    ];
+    for report in assert_within_bounds(commands.map(String::from)) {
+        assert!(report.load.max < Duration::from_secs(3), "{report}");
+        assert_eq!(report.load.refusal_count, 0, "{report}");
+    }
+}
+
+/// Expected failure: each such term is evidence of narrow links, and extends the term limit of the next one.
+#[test]
+#[should_panic(expected = "the latency exceeds its bounds")]
+fn consecutive_leaders_that_imitate_narrow_links_stay_within_the_bounds() {
+    assert_within_latency_bounds(
+        "padded-throttle --throttled-kb-per-s 500 --duration-s 90 --term-duration-ms 10000 --seed 1",
+    );
 }
