@@ -37,6 +37,8 @@ An overload on 20 Mbit/s now has handovers. The load is 40,000 transfers/s for 1
 
 On 8 Mbit/s, both variants collapse for some seeds. At 14,000 transfers/s for 20 s, goodput was 2,300 to 7,200 without the limit and 1,400 to 6,400 with it. There, 2 to 19 honest terms failed, mostly by the proposal timeout.
 
+A twofold overload on 100 Mbit/s failed no term under protocol version 5. Goodput was 103,900 of 220,000 transfers/s in 8 s, and 6,400 of 9,000 singles/s in 10 s.
+
 ## Wrong guesses
 
 - **History as evidence.** The highest carried rate is only a little above the load, so padders and late finality defeat it.
@@ -53,6 +55,8 @@ Consecutive faulty leaders produce slow terms too. With `--duration-s 90 --term-
 
 Thirty padders at 1,600 KB/s delay the largest participant by 13 s, as they did with the fixed rate.
 
-With 151 validators, `late-throttle` with `--duration-s 8 --onset-s 2` met four faulty leaders, and had 3,838; 4,202.
+With 151 validators, `late-throttle` with `--duration-s 8 --onset-s 2` met four faulty leaders, and had 3,838; 4,202, against 3,816; 4,261 with the fixed rate.
 
 Seven real processes with 8,000 singles/s on 100 Mbit/s lost one honest term in two of three runs, on a shared machine. The second had a trace: the fairness rule fired at the overload's onset, and the term limit did not.
+In two of those runs, the median batch that was refused learned that within 0.1 s, and a quarter after 0.4 s or more. Most of the latter were submitted in the overload's first 8 s.
+They were probably admitted first, and refused on a later attempt.
