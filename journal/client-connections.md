@@ -32,6 +32,22 @@ Without that floor, a client whose members are all faulty would never recover.
 - *The client cannot refuse an invalid signature by itself.* A key can be rotated, and no proof states the current one. A refusal also asserts that
   no batch with that ID has executed. So an invalid batch still goes to f + 1 validators, and the check of the epoch to all.
 
+## Measurements
+
+S1 at 2,000 singles per second for 8 s, with 2,000 clients and 16 emulated validators, on a shared machine that was over 90% busy. The runs alternated.
+The later program also has ten minutes of other commits, and the emulator has no address proofs.
+
+| | Acknowledgement p50, p99 in ms | Generator delay p99, ms | Generator µs per transfer | Attempts per batch |
+|---|---|---|---|---|
+| Before | 479, 759; 475, 719 | 25; 18 | 748; 734 | 1.25 |
+| After | 355, 626; 366, 636 | 5; 7 | 713; 769 | 1.31 |
+
+**The cost per transfer did not fall.** It includes 500 reads and 20 proofs per second. Handshakes are below a tenth of it, `malloc` has 15 to 30%,
+and the rest is spread over the kernel, Tokio and HTTP/2. `malloc` peaks while the connections of the first search close.
+
+With 31 validators on a starved machine, where the generator's delay had a p99 of 2.4 s, the clients opened 130 to 1,330 connections per second,
+about 400 on average. Nearly all were health checks. An earlier run under other conditions had 1,000 to 2,300.
+
 ## Dropping validators
 
 The limit of two attempts per second had raised the share of late batches. Each cell is the p99 and the maximum in ms, and the share above 1 s.

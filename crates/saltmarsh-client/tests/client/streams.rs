@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use saltmarsh_api::paths;
 use saltmarsh_client::generate_batch_id;
 
-use crate::mock::Behavior;
+use crate::mock::{AcknowledgementField, Behavior};
 use crate::support::{Fixture, start_clock_ticks};
 
 async fn settle_batches(fixture: &Fixture, batch_count: u32, interval: Duration) {
@@ -89,6 +89,51 @@ async fn gives_no_batch_the_acknowledgement_of_its_neighbor() {
     // Each result is compared with the ledger.
     settle_batches(&fixture, 20, Duration::ZERO).await;
     assert!(fixture.list_requests(paths::BATCHES).len() >= 40);
+}
+
+#[tokio::test]
+async fn believes_no_field_of_an_acknowledgement_that_its_proof_contradicts() {
+    use AcknowledgementField::*;
+    for field in [
+        Height,
+        CertifiedHeight,
+        BothHeights,
+        Timestamp,
+        Position,
+        OutcomeCount,
+    ] {
+        let fixture = Fixture::start_near_first().await;
+        // The client caches the certificate of the previous height.
+        fixture.settle_amounts(&[1]).await;
+        fixture
+            .network
+            .set_behavior([0], Behavior::FalseField(field));
+        // Each result is compared with the ledger.
+        tokio::join!(
+            fixture.settle_amounts(&[1, 2]),
+            fixture.settle_amounts(&[3, 4])
+        );
+    }
+}
+
+#[tokio::test]
+async fn cancelled_calls_and_closed_connections_cross_no_results() {
+    let fixture = Fixture::start_near_first().await;
+    let interval = Duration::from_millis(5);
+    let cancel_and_disconnect = async {
+        for index in 0..60 {
+            let batch = fixture.sign_batch(generate_batch_id(), &[1, 2]);
+            let _ = tokio::time::timeout(interval, fixture.submit_batch(&batch)).await;
+            if index % 30 == 20 {
+                fixture.network.validators[0].disconnection.notify_waiters();
+            }
+        }
+    };
+    // Each result is compared with the ledger.
+    tokio::join!(
+        settle_batches(&fixture, 60, interval),
+        cancel_and_disconnect
+    );
 }
 
 #[tokio::test]

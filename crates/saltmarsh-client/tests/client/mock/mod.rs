@@ -21,6 +21,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 pub use ledger::{Ledger, Timing};
+pub use stream::AcknowledgementField;
 
 /// An account that is not in genesis.
 pub const OPENED_ACCOUNT: AccountId = AccountId(900_000);
@@ -61,6 +62,8 @@ pub enum Behavior {
     FalseOutcome,
     /// Acknowledges each batch of a stream under the sequence number of the next one.
     FalseSequence,
+    /// Changes one field of each acknowledgement on a stream.
+    FalseField(AcknowledgementField),
     /// Drops batches and answers with the status and proof of the ledger's first batch.
     SubstituteBatch,
     /// Drops batches and reports them as expired.

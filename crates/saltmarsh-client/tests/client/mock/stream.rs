@@ -19,6 +19,32 @@ use super::{Behavior, MockValidator};
 /// Each item has the time at which the validator sent it.
 type Sender = UnboundedSender<(Instant, io::Result<ResponseFrame>)>;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AcknowledgementField {
+    Height,
+    CertifiedHeight,
+    BothHeights,
+    Timestamp,
+    Position,
+    OutcomeCount,
+}
+
+impl AcknowledgementField {
+    fn falsify_value(self, acknowledgement: &mut Acknowledgement) {
+        match self {
+            Self::Height => acknowledgement.block.height.0 -= 1,
+            Self::CertifiedHeight => acknowledgement.certified_height.0 -= 1,
+            Self::BothHeights => {
+                Self::Height.falsify_value(acknowledgement);
+                Self::CertifiedHeight.falsify_value(acknowledgement);
+            }
+            Self::Timestamp => acknowledgement.block.timestamp_ms += 1,
+            Self::Position => acknowledgement.batches[0].position ^= 1,
+            Self::OutcomeCount => acknowledgement.batches[0].outcomes.truncate(1),
+        }
+    }
+}
+
 struct Stream {
     validator: Arc<MockValidator>,
     headers: HeaderMap,
@@ -100,7 +126,7 @@ impl MockValidator {
         if is_conflict(execution.digest) || has_other_signature {
             return ResponseFrame::Status { sequence, response };
         }
-        ResponseFrame::Acknowledgement(Acknowledgement {
+        let mut acknowledgement = Acknowledgement {
             certified_height: execution.height,
             block: block.header.compute_summary(),
             history_siblings: Vec::new(),
@@ -110,7 +136,11 @@ impl MockValidator {
                 outcomes: execution.outcomes.clone(),
             }],
             receipt_siblings: claims.blocks.remove(0).receipt_siblings,
-        })
+        };
+        if let Behavior::FalseField(field) = self.get_behavior() {
+            field.falsify_value(&mut acknowledgement);
+        }
+        ResponseFrame::Acknowledgement(acknowledgement)
     }
 }
 
