@@ -50,17 +50,45 @@ Each test failed before its change. The first is in `repairs.rs`, and the others
 **Queries.** The history keeps the last end of the log that several validators have stated. A query compares its count at exactly that height.
 If the record's position is above that end and unconfirmed, the query reads the end again. That costs one request, and no scan of the record.
 
-**Rollbacks.** A block of the current chain covers the lower ones only if the record has one chain. Every writer adds its tips, so a record with blocks
-of the new chain has a tip that is not reversed. Such a record now compares all of its blocks, and reads the feed from the start.
-A record whose tips surround the fork takes the same slow path, because it looks alike. Block times cannot tell the two apart, since a restart can set the time back.
+**Rollbacks.** A record with a tip that is not reversed was taken to have two chains, and compared all of its blocks. The next section replaces that rule.
 
-**Imports.** The record does not show whether a count includes an import. A rollback across an import therefore returns to the start of the log, whose count is 0.
+**Imports.** The record does not show whether a count includes an import. A restart across an import therefore returns to the start of the log, whose count is 0.
 
-**Limits, reasoned and not reproduced.** A rollback can still keep a reversed payment in three cases:
+## No block covers another
 
-- The record has blocks of two chains that were both reversed, and no outbox has used it between those reversals.
-- An outbox that has outlived the reversal writes again during the rollback, with unchanged tips.
-- The record has two chains, block time was constant, and the payment's block is pruned.
+That review left three cases as reasoned limits. Testing them found three more. In each sequence, a reversed payment stayed settled.
+The third test is in `outbox/history/tests.rs` of the client, and the others are in `mixed_records.rs`.
+The third and the fourth failed with the earlier rule restored in the new code, and the others with the earlier code.
+
+| Sequence | Test |
+|---|---|
+| The record has two chains, and all of its tips are reversed. It looks like a record of one chain. | `removes_a_reversed_payment_from_a_record_of_two_reversed_chains` |
+| The same, but a restart record explains the second reversal. | `removes_a_reversed_payment_below_the_restart_from_a_record_of_two_reversed_chains` |
+| An outbox that has outlived the reversal writes a payment during the rollback, with unchanged tips. | `a_rollback_keeps_the_tip_of_a_payment_that_was_written_after_its_listing` |
+| The record has two chains, block time is constant, and the payment's block is pruned. | `removes_a_pruned_payment_from_a_record_of_two_chains_while_block_time_is_constant` |
+| A record of release 0.3.0 meets one signed restart. Storing the restart added a current tip, which then covered every payment. | `removes_a_payment_that_a_restart_has_reversed_from_a_record_without_anchors` |
+| A record of the reversed chain is restored between a query's proof and its search. | `a_query_finds_no_reversed_payment_that_is_added_during_its_proof` |
+
+**Cause.** A rollback inferred from the tips that the record had one chain, and then let a block of the current chain cover the lower ones. The tips cannot show that.
+
+**Rules.** The search for a common block is deleted.
+
+1. A rollback compares every block, and moves the position to the start of the chain.
+2. It applies only if the record still has the payments that it listed. Otherwise it repeats.
+3. After a reversal, it removes a payment that neither a header nor the feed decides. No count need include an import, so removing one causes a gap at once.
+4. A restart record keeps the position only if the comparison of the payments below it finds no reversed one.
+5. A query proves the anchors after its search, and repeats if a rollback has lowered the position.
+
+**Cost, not measured.** A rollback or a restart takes one proof for each 256 blocks with payments, and more from an archive. A rollback also reads the feed again.
+Pruned blocks below the log, and lost headers of payments, then cause a gap. Before, a record of one chain avoided that.
+
+**Rejected.** Writers could refuse a record whose tips they have not proven. But release 0.4.0 shares the format and does not refuse, and `close` would need a validator.
+
+**Limits, reasoned and not reproduced.** The first two need a record of two chains that no outbox uses until a signed restart reverses all of its tips.
+
+- Rule 4 skips payments that it cannot decide, and those below a header that the validators cannot supply. Otherwise each restart that loses an archive would give every record a gap.
+- Rule 4 keeps the position if the first reversal removed none of the record's payments. Below the log, no count reveals a payment that this position has skipped.
+- Rule 5 misses a rollback if the record is complete again before the query's next lookup.
 
 ## The failure of a test under load
 

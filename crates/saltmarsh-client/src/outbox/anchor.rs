@@ -82,15 +82,6 @@ impl From<&RestartRecord> for Anchor {
 }
 
 impl Anchor {
-    /// Returns whether the validators prove that their chain has this block.
-    pub async fn is_on_chain(self, client: &Client) -> Result<bool, ClientError> {
-        let mut comparison = Comparison::default();
-        match comparison.add_anchors(client, vec![self]).await {
-            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => Ok(false),
-            result => result.map(|()| comparison.reversed.is_empty()),
-        }
-    }
-
     pub fn has_digest(&self) -> bool {
         self.digest.is_some()
     }
@@ -127,6 +118,8 @@ pub(super) struct Comparison {
     /// The anchors without a digest whose block on the chain has their time, but also that of its
     /// parent. While block time is constant, both chains have such a block.
     pub ambiguous: BTreeSet<Anchor>,
+    /// The ambiguous anchors that no payment can decide, because their blocks are pruned.
+    pub undecided: BTreeSet<Anchor>,
     /// The height of the highest anchor whose digest the chain has.
     pub matched_height: Height,
     /// The height of the highest anchor whose lost header ended the comparison.

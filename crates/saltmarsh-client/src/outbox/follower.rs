@@ -7,6 +7,7 @@
 mod queries;
 mod repair;
 mod restarts;
+mod rollback;
 mod verification;
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -418,9 +418,9 @@ impl History {
         self.reset_view()
     }
 
-    pub fn remove_blocks(&self, rollback: &Rollback, log_start: Height) -> Result<(), OutboxError> {
+    pub fn remove_blocks(&self, rollback: &Rollback) -> Result<(), OutboxError> {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.remove_blocks(rollback, &anchors, &self.read_log_bounds(log_start)?)?;
+        writer.remove_blocks(rollback, &anchors)?;
         self.reset_view()
     }
 }

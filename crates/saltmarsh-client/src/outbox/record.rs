@@ -29,7 +29,7 @@ use super::payment::PaymentReceipt;
 use contents::ContentIndex;
 pub(super) use contents::ContentSearch;
 pub(super) use metadata::{GapScan, Metadata};
-pub(super) use rollback::{LogBounds, PAYMENTS_PER_CHUNK, Rollback};
+pub(super) use rollback::{BlockListing, LogBounds, PAYMENTS_PER_CHUNK, Rollback};
 use rows::{Result, read_payment, read_row, write_row};
 
 /// Each transaction is synced, because the validators may have pruned its payments after a power loss.

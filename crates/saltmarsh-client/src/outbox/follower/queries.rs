@@ -63,13 +63,14 @@ impl Follower {
     ) -> Result<T, OutboxError> {
         loop {
             self.find_complete_payments(&[], expected.guard).await?;
-            self.prove_history().await?;
             let attempt = self.access_history(move |history, log_start| {
                 Ok((query(history, log_start, &mut state)?, state))
             });
             let extent;
             (extent, state) = attempt.await?;
-            if extent.reaches(expected.guard) {
+            // Any writer can add reversed payments before the query. Their removal lowers the position.
+            let lookup = self.prove_history().await?;
+            if extent.reaches(expected.guard) && self.is_complete(&lookup, expected.guard) {
                 return extent.check_gap(expected).map(|()| state);
             }
         }

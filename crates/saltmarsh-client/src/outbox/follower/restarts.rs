@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use saltmarsh_api::ErrorCode;
-use saltmarsh_types::RestartHistory;
+use saltmarsh_types::{Height, RestartHistory};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Follower;
@@ -36,10 +36,9 @@ impl Follower {
         let latest = self.fetch_restarts(&finality.get_restart_history()).await?;
         finality.add_restart_history(&latest);
         let has_new_records = latest.records() != stored.records();
-        if has_new_records {
-            self.apply_restarts(lookup, &stored, latest).await?;
+        if !has_new_records || self.apply_restarts(lookup, &stored, latest).await? {
+            *self.restarts_checked_at.lock() = Some(requested_at);
         }
-        *self.restarts_checked_at.lock() = Some(requested_at);
         Ok(has_new_records)
     }
 
@@ -83,12 +82,13 @@ impl Follower {
         }
     }
 
+    /// Returns false if the record first needed a rollback, after which the caller repeats the check.
     async fn apply_restarts(
         &self,
         lookup: &Lookup,
         stored: &RestartHistory,
         latest: RestartHistory,
-    ) -> Result<(), OutboxError> {
+    ) -> Result<bool, OutboxError> {
         self.prove_restart_block().await?;
         // An earlier release can have continued the record after a restart, so its anchors decide
         // which restarts it predates.
@@ -110,11 +110,34 @@ impl Follower {
         let reversed_height = heights
             .filter(|height| unproven_heights.contains(height))
             .min();
+        if let Some(height) = reversed_height {
+            let earlier = self.compare_payments_below(height).await?;
+            if !earlier.reversed.is_empty() {
+                return self.remove_reversed_blocks(earlier).await.map(|()| false);
+            }
+        }
         self.history.anchors.lock().tips.extend(comparison.tips);
         self.access_history(move |history, log_start| {
             history.apply_restarts(&latest, reversed_height, log_start)
         })
         .await
+        .map(|()| true)
+    }
+
+    /// Finds the payments of a reversal that the restart at `height` does not explain.
+    /// The comparison ends at a header that the validators cannot supply.
+    async fn compare_payments_below(&self, height: Height) -> Result<Comparison, OutboxError> {
+        let mut blocks = Vec::from_iter(self.list_blocks().await?.payment_blocks);
+        blocks.retain(|block| block.height < height);
+        let mut comparison = Comparison::default();
+        match comparison.add_anchors(&self.client, blocks).await {
+            Err(error)
+                if error.code() == Some(ErrorCode::HistoryPruned)
+                    || error.is_history_unavailable() => {}
+            result => result?,
+        }
+        self.compare_payments(&mut comparison).await?;
+        Ok(comparison)
     }
 
     /// Fails if the validators serve a chain without the latest restart block. Their statements about

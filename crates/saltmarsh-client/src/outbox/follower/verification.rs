@@ -1,6 +1,6 @@
 //! Lookups that are valid for the validators' current chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
@@ -8,12 +8,11 @@ use saltmarsh_types::{BatchKey, Height, Reference};
 use tokio::time::Instant;
 
 use super::Follower;
-use crate::outbox::anchor::{Anchor, Comparison, MAX_ANCHORS_PER_PROOF, read_latest_height};
+use crate::outbox::anchor::{Anchor, Comparison};
 use crate::outbox::error::OutboxError;
 use crate::outbox::history::Lookup;
 use crate::outbox::payment::PaymentReceipt;
-use crate::outbox::record::Rollback;
-use crate::{ClientError, FeedOptions, SubmitError};
+use crate::{ClientError, FeedOptions};
 
 /// A result needs a proof of the anchors that is at most this much older than its lookup. No restart
 /// of a network is that fast.
@@ -88,7 +87,7 @@ impl Follower {
             return Err(OutboxError::ChainReplaced { height });
         }
         if !lookup.metadata.is_anchored || !comparison.reversed.is_empty() {
-            let removal = self.remove_reversed_blocks(lookup);
+            let removal = self.remove_reversed_blocks(Comparison::default());
             return removal.await.map(|()| false);
         }
         let mut known = self.history.anchors.lock();
@@ -97,7 +96,7 @@ impl Follower {
         Ok(known.unproven_height <= lookup.unproven_height)
     }
 
-    async fn compare_anchors(
+    pub(super) async fn compare_anchors(
         &self,
         comparison: &mut Comparison,
         anchors: Vec<Anchor>,
@@ -109,8 +108,7 @@ impl Follower {
                     let gap_end = comparison.lost_height;
                     return Err(OutboxError::HistoryPruned { gap_end });
                 }
-                let mut known = self.history.anchors.lock();
-                known.unproven_height = known.unproven_height.max(comparison.lost_height);
+                self.raise_unproven_height(comparison.lost_height);
             }
             result => result?,
         }
@@ -118,7 +116,10 @@ impl Follower {
     }
 
     /// Decides the ambiguous anchors of `comparison` by the payments of their blocks.
-    async fn compare_payments(&self, comparison: &mut Comparison) -> Result<(), OutboxError> {
+    pub(super) async fn compare_payments(
+        &self,
+        comparison: &mut Comparison,
+    ) -> Result<(), OutboxError> {
         let anchors = std::mem::take(&mut comparison.ambiguous);
         if anchors.is_empty() {
             return Ok(());
@@ -135,7 +136,7 @@ impl Follower {
             )?;
             Ok(payments)
         });
-        let (payments, mut pruned_anchors) = (listing.await?, Vec::new());
+        let payments = listing.await?;
         for block in payments.chunk_by(|left, right| left.height() == right.height()) {
             match self.list_block_transfers(block[0].height()).await {
                 Ok(transfers) => {
@@ -156,15 +157,10 @@ impl Follower {
                     comparison.reversed.extend(missing.map(Anchor::from));
                 }
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    pruned_anchors.extend(block.iter().map(Anchor::from));
+                    comparison.undecided.extend(block.iter().map(Anchor::from));
                 }
                 Err(error) => return Err(error.into()),
             }
-        }
-        // Removing a pruned payment leaves a gap, in which the outbox pays nothing.
-        if !comparison.reversed.is_empty() {
-            pruned_anchors.retain(|anchor| anchor.height > comparison.matched_height);
-            comparison.reversed.extend(pruned_anchors);
         }
         Ok(())
     }
@@ -206,7 +202,7 @@ impl Follower {
             let height = found.height();
             if found.is_settled()
                 && height <= lookup.unproven_height
-                && !Box::pin(Anchor::from(found).is_on_chain(&self.client)).await?
+                && !Box::pin(self.is_on_chain(found.into())).await?
             {
                 return Err(OutboxError::UncertainResult { height });
             }
@@ -214,69 +210,20 @@ impl Follower {
         Ok(())
     }
 
-    /// Fails unless the chain has every block in the history, or the record is then corrected.
-    pub async fn prove_history(&self) -> Result<(), OutboxError> {
-        let lookup = self.find_proven_payments(Vec::new(), MAX_PROOF_AGE_FOR_RESULTS);
-        lookup.await.map(drop)
+    /// Returns whether the validators prove that their chain has the payments of `block`.
+    async fn is_on_chain(&self, block: Anchor) -> Result<bool, OutboxError> {
+        let mut comparison = Comparison::default();
+        match comparison.add_anchors(&self.client, vec![block]).await {
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => return Ok(false),
+            result => result?,
+        }
+        self.compare_payments(&mut comparison).await?;
+        Ok(comparison.reversed.is_empty() && comparison.undecided.is_empty())
     }
 
-    /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.
-    /// If the blocks can be of two chains, none covers the lower ones. It then compares all of them.
-    async fn remove_reversed_blocks(&self, lookup: &Lookup) -> Result<(), OutboxError> {
-        self.prove_restart_block().await?;
-        let is_anchored = lookup.metadata.is_anchored;
-        let (tips, blocks) = self
-            .access_history(|history, log_start| history.list_blocks(log_start))
-            .await?;
-        let mut comparison = Comparison::default();
-        self.compare_anchors(&mut comparison, Vec::from_iter(tips.clone()))
-            .await?;
-        let (mut unchecked, mut chunk_size) = (Vec::from_iter(blocks), 1);
-        // An import, or an outbox that outlives a reversal, can add blocks of the other chain.
-        let is_mixed = !comparison.reversed.is_empty() && !comparison.reversed.is_superset(&tips);
-        if !is_anchored || is_mixed {
-            let covered_height = match comparison.reversed.is_empty() {
-                true => comparison.matched_height,
-                false => Height(0),
-            };
-            let covered_count = unchecked.partition_point(|anchor| anchor.height <= covered_height);
-            chunk_size = chunk_size.max(unchecked.len() - covered_count);
-        }
-        let (mut checked, mut common_height) = (BTreeSet::new(), None);
-        while common_height.is_none() && !unchecked.is_empty() {
-            let chunk = unchecked.split_off(unchecked.len().saturating_sub(chunk_size));
-            chunk_size = MAX_ANCHORS_PER_PROOF.min(2 * chunk_size);
-            checked.extend(chunk.iter().map(|anchor| anchor.height));
-            let last_anchor = chunk[chunk.len() - 1];
-            match self.compare_anchors(&mut comparison, chunk).await {
-                // A lost archive is unavailable for good. Each result then needs a proof of its own block.
-                Err(OutboxError::Submit(SubmitError::NotSent(cause)))
-                    if !is_anchored
-                        && last_anchor.height <= self.accepted_height
-                        && cause.is_history_unavailable() =>
-                {
-                    self.compare_anchors(&mut comparison, vec![last_anchor])
-                        .await?;
-                    let mut known = self.history.anchors.lock();
-                    known.unproven_height = known.unproven_height.max(last_anchor.height);
-                }
-                result => result?,
-            }
-            let Some(lowest) = comparison.reversed.first() else {
-                break;
-            };
-            common_height = checked.range(..lowest.height).next_back().copied();
-        }
-        if comparison.reversed.is_empty() {
-            common_height = Some(read_latest_height(&self.client, false).await?);
-        }
-        self.history.anchors.lock().tips.extend(comparison.tips);
-        let rollback = Rollback {
-            tips,
-            reversed: comparison.reversed,
-            height: common_height.filter(|_| !is_mixed).unwrap_or(Height(0)),
-        };
-        self.access_history(move |history, log_start| history.remove_blocks(&rollback, log_start))
+    /// Fails unless the chain has every block in the history, or the record is then corrected.
+    pub async fn prove_history(&self) -> Result<Lookup, OutboxError> {
+        self.find_proven_payments(Vec::new(), MAX_PROOF_AGE_FOR_RESULTS)
             .await
     }
 }

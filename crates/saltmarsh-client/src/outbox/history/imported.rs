@@ -11,7 +11,7 @@ use super::{History, PAYMENTS_EXTENSION};
 use crate::outbox::anchor::Anchor;
 use crate::outbox::error::OutboxError;
 use crate::outbox::payment::PaymentReceipt;
-use crate::outbox::record::{LogBounds, Snapshot};
+use crate::outbox::record::{BlockListing, LogBounds, Snapshot};
 
 fn derive_import_id(path: &Path) -> u64 {
     let name = path.file_name().unwrap_or_default();
@@ -30,7 +30,7 @@ impl History {
 
     /// Lists the imported transfers above `start_height`. A file is written before the record has its
     /// payments, so during a transaction of the record this covers all of the record's imports.
-    pub(super) fn list_import_cursors(
+    pub fn list_import_cursors(
         &self,
         start_height: Height,
     ) -> Result<BTreeSet<Cursor>, OutboxError> {
@@ -76,14 +76,11 @@ impl History {
         }
     }
 
-    /// Returns the record's tips, and every block that it names.
+    /// Returns every block that the record names.
     ///
     /// The first call also saves the imports that release 0.3.0 kept only in the record, beside
     /// links to their directories. They are among the payments below `log_start`.
-    pub fn list_blocks(
-        &self,
-        log_start: Height,
-    ) -> Result<(BTreeSet<Anchor>, BTreeSet<Anchor>), OutboxError> {
+    pub fn list_blocks(&self, log_start: Height) -> Result<BlockListing, OutboxError> {
         let exists = |path: &Path| {
             path.try_exists()
                 .map_err(|error| FileError::io("read", path, error))

@@ -17,12 +17,19 @@ use crate::outbox::payment::PaymentReceipt;
 /// Bounds the memory of an operation on all payments.
 pub(in crate::outbox) const PAYMENTS_PER_CHUNK: usize = 1 << 18;
 
-pub(in crate::outbox) struct Rollback {
-    /// The record's tips when its blocks were listed.
+/// The blocks that the record names at one time.
+pub(in crate::outbox) struct BlockListing {
+    pub is_anchored: bool,
     pub tips: BTreeSet<Anchor>,
+    pub ancestors: BTreeSet<Anchor>,
+    pub payment_blocks: BTreeSet<Anchor>,
+    payment_count: u64,
+}
+
+pub(in crate::outbox) struct Rollback {
+    /// The blocks that were compared with the chain.
+    pub listing: BlockListing,
     pub reversed: BTreeSet<Anchor>,
-    /// The record's position is valid up to this height.
-    pub height: Height,
 }
 
 /// Tells which of the record's transfers the reference log has.
@@ -118,41 +125,37 @@ impl Record {
         )
     }
 
-    /// Returns the tips, and every block that the record names. `visit_chunk` gets all payments.
+    /// `visit_chunk` gets all payments.
     pub fn list_blocks(
         &mut self,
         visit_chunk: impl Fn(Vec<PaymentReceipt>) -> Result<()>,
-    ) -> Result<(BTreeSet<Anchor>, BTreeSet<Anchor>), OutboxError> {
+    ) -> Result<BlockListing, OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
-            let mut blocks = &root.metadata.tips | &root.metadata.ancestors;
-            for chunk in read_chunks(connection, root.payment_count) {
-                let chunk = chunk?;
-                blocks.extend(chunk.iter().map(Anchor::from));
-                visit_chunk(chunk)?;
-            }
-            Ok((root.metadata.tips.clone(), blocks))
+            root.list_blocks(connection, &visit_chunk)
         })
     }
 
-    /// Does nothing if another process has already replaced the tips of `rollback`.
+    /// Removes the reversed payments, and moves the position to the start of the chain. Does nothing
+    /// if the record's payments have changed since `rollback.listing`.
     pub fn remove_blocks(
         &mut self,
         rollback: &Rollback,
         known: &KnownAnchors,
-        log: &LogBounds,
     ) -> Result<(), OutboxError> {
         self.run_transaction(
             TransactionBehavior::Immediate,
             |connection, root, filters| {
-                if root.metadata.is_anchored && root.metadata.tips.is_disjoint(&rollback.reversed) {
+                // Another writer can add a payment of the reversed chain without adding a tip.
+                let (current, listed) =
+                    (root.list_blocks(connection, |_| Ok(()))?, &rollback.listing);
+                if current.payment_count != listed.payment_count
+                    || current.payment_blocks != listed.payment_blocks
+                {
                     return Ok(());
                 }
-                match root.metadata.is_anchored {
-                    true => root.rewind_progress(connection, rollback.height, log)?,
-                    // Its position and counts can be those of a reversed chain.
-                    false => root.progress = Progress::default(),
-                }
-                if !rollback.reversed.is_empty() {
+                // No anchor shows from which chain the position and the counts were read.
+                root.progress = Progress::default();
+                if !rollback.reversed.is_disjoint(&listed.payment_blocks) {
                     root.retain_payments(connection, filters, |payment| {
                         !rollback.reversed.contains(&payment.into())
                     })?;
@@ -160,7 +163,7 @@ impl Record {
                 let metadata = &mut root.metadata;
                 metadata.is_anchored = true;
                 metadata.gap_scans.clear();
-                metadata.tips = &metadata.tips - &rollback.tips;
+                metadata.tips = &metadata.tips - &listed.tips;
                 metadata.ancestors = &metadata.ancestors - &rollback.reversed;
                 metadata.add_anchors(known);
                 root.write_rows(connection)
@@ -170,6 +173,26 @@ impl Record {
 }
 
 impl Root {
+    fn list_blocks(
+        &self,
+        connection: &Connection,
+        visit_chunk: impl Fn(Vec<PaymentReceipt>) -> Result<()>,
+    ) -> Result<BlockListing> {
+        let mut payment_blocks = BTreeSet::new();
+        for chunk in read_chunks(connection, self.payment_count) {
+            let chunk = chunk?;
+            payment_blocks.extend(chunk.iter().map(Anchor::from));
+            visit_chunk(chunk)?;
+        }
+        Ok(BlockListing {
+            is_anchored: self.metadata.is_anchored,
+            tips: self.metadata.tips.clone(),
+            ancestors: self.metadata.ancestors.clone(),
+            payment_blocks,
+            payment_count: self.payment_count,
+        })
+    }
+
     /// Removes the other payments, and builds the indexes again.
     fn retain_payments(
         &mut self,

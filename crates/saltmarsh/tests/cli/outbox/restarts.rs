@@ -13,7 +13,7 @@ use super::reversals::{DATA_DIRECTORY, add_blocks, copy_directory};
 use super::*;
 
 /// Returns a history whose only restart block is a new block of the only validator.
-async fn sign_restart(network: &Network) -> RestartHistory {
+pub async fn sign_restart(network: &Network) -> RestartHistory {
     add_blocks(network, 1).await;
     let client = load_participant(network, 0).client().clone();
     let height = client.get_finalized_height().await.unwrap();
@@ -30,7 +30,7 @@ async fn sign_restart(network: &Network) -> RestartHistory {
 }
 
 /// Opens the outbox of `host_name`. Its validator serves `history`, and lacks the header at `lost_heights`.
-async fn open_with_history(
+pub async fn open_with_history(
     network: &Network,
     host_name: &str,
     history: &RestartHistory,
@@ -66,7 +66,7 @@ async fn open_with_history(
     Outbox::open(participant, options).await.unwrap()
 }
 
-const NO_HEIGHTS: Range<Height> = Height(0)..Height(0);
+pub const NO_HEIGHTS: Range<Height> = Height(0)..Height(0);
 
 async fn pay_and_close(outbox: Outbox, numbers: Range<u32>) -> Vec<bool> {
     let receipts = pay_numbers(&outbox, numbers).await;

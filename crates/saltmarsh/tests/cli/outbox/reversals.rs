@@ -270,7 +270,7 @@ fn pays_no_row_of_a_file_before_its_date_while_block_time_is_ahead() {
 }
 
 /// Leaves the record as release 0.3.0 writes it.
-fn remove_anchors(network: &Network) {
+pub fn remove_anchors(network: &Network) {
     for path in list_files(&network.get_path(STATE_DIRECTORY)) {
         if path.ends_with("participant-0.imported") {
             fs::remove_dir_all(path).unwrap();
