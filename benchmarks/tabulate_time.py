@@ -8,6 +8,7 @@ import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +59,28 @@ def print_requests(report: Record) -> None:
         (
             [name, *(f"{stage[key]:,.0f}" if key in stage else "" for key in keys)]
             for name, stage in stages.items()
+        ),
+    )
+
+
+def print_timeline(report: Record) -> None:
+    """Prints each stage's p50, and its mean over the slowest 1% of that second."""
+    timeline = report["timeline"]
+    heights = [entry["finalized_height"] for entry in timeline]
+    print_table(
+        ["Second", "Acknowledged", "Blocks", "p99", *report["ack_stages_ms"]],
+        (
+            [
+                str(entry["second"]),
+                str(entry["acknowledged"]),
+                str(height - previous_height),
+                f"{entry['ack_p99_ms']:.0f}",
+                *(
+                    f"{stage['p50']:.0f}; {stage['tail_mean']:.0f}"
+                    for stage in entry["ack_stages_ms"].values()
+                ),
+            ]
+            for entry, (previous_height, height) in zip(timeline[1:], pairwise(heights), strict=True)
         ),
     )
 
@@ -155,6 +178,7 @@ def main() -> None:
             events_by_height[event["height"]][event["validator"]] = event
     blocks = [list(events.values()) for events in events_by_height.values()]
     print_requests(report)
+    print_timeline(report)
     print_block_phases(blocks)
     print_validators(report, records, blocks, duration_s)
 

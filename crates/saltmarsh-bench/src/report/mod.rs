@@ -93,6 +93,7 @@ pub struct TimelineEntry {
     pub second: i64,
     pub acknowledged: u64,
     pub ack_p99_ms: f64,
+    pub ack_stages_ms: AckStages,
     pub finalized_height: u64,
 }
 
@@ -128,6 +129,7 @@ impl Report {
         let history = analysis.history;
         let violations = analysis.find_violations().list_messages();
         let samples = list_samples(analysis);
+        let block_times = stages::index_block_times(history);
         let duration_us = analysis.workload.get_duration_us();
         let compute_rate =
             |count: u64| round_to_thousandths(count as f64 / to_seconds(duration_us.max(1)));
@@ -181,7 +183,7 @@ impl Report {
             small_participant_ack_latency_ms: compute_ack_latency(
                 samples.iter().filter(|sample| sample.is_small_participant),
             ),
-            ack_stages_ms: AckStages::new(history, &samples),
+            ack_stages_ms: AckStages::new(&block_times, &samples),
             finality_latency_ms: compute_finality_latency(analysis),
             feed_latency_ms: (!history.feeds.is_empty()).then(|| {
                 Latency::from_weighted(
@@ -213,7 +215,7 @@ impl Report {
             generator_delay_ms,
             failed_attempts,
             reads: build_read_reports(history),
-            timeline: build_timeline(analysis, &samples),
+            timeline: build_timeline(analysis, &block_times, &samples),
         }
     }
 
@@ -335,7 +337,11 @@ fn build_read_reports(history: &History) -> BTreeMap<&'static str, ReadReport> {
     reports.collect()
 }
 
-fn build_timeline(analysis: &Analysis, samples: &[BatchSample]) -> Vec<TimelineEntry> {
+fn build_timeline(
+    analysis: &Analysis,
+    block_times: &stages::BlockTimes,
+    samples: &[BatchSample],
+) -> Vec<TimelineEntry> {
     let mut samples_by_second: BTreeMap<i64, Vec<_>> = BTreeMap::new();
     for sample in samples {
         if let Some(time_us) = sample.get_ack_time_us() {
@@ -355,6 +361,7 @@ fn build_timeline(analysis: &Analysis, samples: &[BatchSample]) -> Vec<TimelineE
         TimelineEntry {
             second,
             acknowledged: samples.iter().map(|sample| sample.transfer_count).sum(),
+            ack_stages_ms: AckStages::new(block_times, samples.iter().copied()),
             ack_p99_ms: compute_ack_latency(samples).p99,
             finalized_height: analysis.get_height_at((second + 1) * SECOND),
         }

@@ -28,26 +28,38 @@ pub struct Stage {
     pub tail_mean: f64,
 }
 
+/// The times of the proposal and of finality, by validator and height.
+pub(super) type BlockTimes = HashMap<(usize, u64), (Microseconds, Microseconds)>;
+
+pub(super) fn index_block_times(history: &History) -> BlockTimes {
+    // A restarted validator reports a block again; the reverse order keeps its first report.
+    let events = history.finalizations.iter().rev();
+    let entries = events.map(|event| {
+        let times = (event.proposed_us, event.time_us);
+        ((event.validator, event.height), times)
+    });
+    entries.collect()
+}
+
 impl AckStages {
-    pub(super) fn new(history: &History, samples: &[BatchSample]) -> Self {
-        // A restarted validator reports a block again; the reverse order keeps its first report.
-        let events = history.finalizations.iter().rev();
-        let finalizations: HashMap<_, _> = events
-            .map(|event| ((event.validator, event.height), event))
-            .collect();
+    pub(super) fn new<'a>(
+        block_times: &BlockTimes,
+        samples: impl IntoIterator<Item = &'a BatchSample<'a>>,
+    ) -> Self {
         let split_latency = |sample: &BatchSample| {
             let BatchResult::Final(execution) = sample.result else {
                 return None;
             };
-            let event = finalizations.get(&(sample.responder?, execution.height))?;
+            let (proposed_us, final_us) =
+                block_times.get(&(sample.responder?, execution.height))?;
             let durations = [
-                event.proposed_us - sample.scheduled_us,
-                event.time_us - event.proposed_us,
-                sample.get_ack_time_us()? - event.time_us,
+                proposed_us - sample.scheduled_us,
+                final_us - proposed_us,
+                sample.get_ack_time_us()? - final_us,
             ];
             Some((sample.latency_us, durations, sample.transfer_count))
         };
-        let rows: Vec<_> = samples.iter().filter_map(split_latency).collect();
+        let rows: Vec<_> = samples.into_iter().filter_map(split_latency).collect();
         let tail_start_ms = Latency::from_weighted(rows.iter().map(|row| (row.0, row.2))).p99;
         let build_stage = |index: usize| {
             let list_durations = |min_total_ms: f64| {
