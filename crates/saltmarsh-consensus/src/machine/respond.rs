@@ -32,7 +32,7 @@ impl Consensus {
     }
 
     /// Returns the size of an honest peer's two votes for the block of `header`, with a shard of twice its size.
-    /// The shards of the next block can precede its proposal, and that block can be twice as large (L6).
+    /// The shards of the next block can precede its proposal, and that block can be larger (L6).
     pub fn get_expected_vote_bytes(&self, header: &Header) -> usize {
         2 * (self.config.validators.scheme().signature_size() + MESSAGE_OVERHEAD_BYTES)
             + 2 * self.get_encoded_shard_bytes(header.payload_size as usize)

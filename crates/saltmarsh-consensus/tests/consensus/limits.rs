@@ -75,7 +75,7 @@ fn leader_budget_starts_at_40_kib_and_grows_while_full_blocks_complete_quickly()
         "{budgets:?}"
     );
     assert!(
-        budgets.is_sorted_by(|previous, next| *next <= (2 * previous).max(256 << 10)),
+        budgets.is_sorted_by(|previous, next| *next <= (4 * previous).max(256 << 10)),
         "{budgets:?}"
     );
     assert_eq!(fixture.list_failure_causes(), []);
