@@ -66,21 +66,20 @@ def print_requests(report: Record) -> None:
 def print_timeline(report: Record) -> None:
     """Prints each stage's p50, and its mean over the slowest 1% of that second."""
     timeline = report["timeline"]
-    heights = [entry["finalized_height"] for entry in timeline]
     print_table(
         ["Second", "Acknowledged", "Blocks", "p99", *report["ack_stages_ms"]],
         (
             [
                 str(entry["second"]),
                 str(entry["acknowledged"]),
-                str(height - previous_height),
+                str(entry["finalized_height"] - previous["finalized_height"]),
                 f"{entry['ack_p99_ms']:.0f}",
                 *(
                     f"{stage['p50']:.0f}; {stage['tail_mean']:.0f}"
                     for stage in entry["ack_stages_ms"].values()
                 ),
             ]
-            for entry, (previous_height, height) in zip(timeline[1:], pairwise(heights), strict=True)
+            for previous, entry in pairwise(timeline)
         ),
     )
 

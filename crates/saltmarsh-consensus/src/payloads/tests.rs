@@ -231,12 +231,12 @@ fn one_fast_block_doubles_the_budget_of_its_leader_only() {
 }
 
 #[test]
-fn leader_at_most_doubles_the_load_of_the_latest_complete_block() {
+fn leader_at_most_quadruples_the_load_of_the_latest_complete_block() {
     let mut window = PayloadWindow::new(&build_validators(4));
     window.record_block(View(0), 512 * KIB, Duration::ZERO, true);
     window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
-    for view in 1..=5 {
-        assert_eq!(window.get_full_budget(Some(0)).is_some(), view <= 4);
+    for view in 1..=9 {
+        assert_eq!(window.get_full_budget(Some(0)).is_some(), view <= 8);
         window.record_block(View(view), 256 * KIB, Duration::ZERO, true);
     }
 }

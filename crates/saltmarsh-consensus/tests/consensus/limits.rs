@@ -42,27 +42,61 @@ fn missing_vote_count_ignores_duplicates_and_certified_tallies() {
     assert!(fixture.has_certificate(build_nullify_vote(2)));
 }
 
-#[test]
-fn leader_budget_starts_at_40_kib_and_grows_while_full_blocks_complete_quickly() {
+fn finalize_current_view(fixture: &mut Fixture) {
+    let votes = fixture.own_votes.clone();
+    if let Some(&vote) = votes
+        .iter()
+        .find(|vote| vote.view == fixture.consensus.view())
+    {
+        fixture.deliver_quorum(vote);
+        fixture.deliver_quorum(Vote {
+            kind: VoteKind::Finalize,
+            ..vote
+        });
+    }
+}
+
+/// Returns a leader that has proposed and finalized full blocks for 900 ms.
+fn start_busy_leader() -> Fixture {
     let mut fixture = Fixture::start_leader(4, 2);
     fixture.application.payload = vec![1; 4 << 20].into();
     fixture.finalize_first_term();
     fixture.application.is_full = true;
     fixture.advance_time(Duration::ZERO);
     for _ in 0..30 {
-        let votes = fixture.own_votes.clone();
-        if let Some(&vote) = votes
-            .iter()
-            .find(|vote| vote.view == fixture.consensus.view())
-        {
-            fixture.deliver_quorum(vote);
-            fixture.deliver_quorum(Vote {
-                kind: VoteKind::Finalize,
-                ..vote
-            });
-        }
+        finalize_current_view(&mut fixture);
         fixture.advance_time(Duration::from_millis(30));
     }
+    fixture
+}
+
+#[test]
+fn only_a_large_backlog_below_the_budget_is_proposed_after_a_twelfth_of_the_timeout() {
+    for (backlog_bytes, expected_counts) in [(500 << 10, 2..=2), (512 << 10, 8..=16)] {
+        let mut fixture = start_busy_leader();
+        fixture.application.payload = vec![1; backlog_bytes].into();
+        fixture.application.is_full = false;
+        // The first period lets the earlier blocks complete, and `max_payload_bytes_per_s` refill.
+        // No relay wakes this leader, so it notices the backlog up to one interval of 400 ms late.
+        for (period_bytes, step_count) in [(0, 100), (backlog_bytes, 80)] {
+            fixture.application.backlog_bytes = period_bytes;
+            fixture.application.build_requests.clear();
+            for _ in 0..step_count {
+                finalize_current_view(&mut fixture);
+                fixture.advance_time(Duration::from_millis(10));
+            }
+        }
+        let block_count = fixture.application.build_requests.len();
+        assert!(
+            expected_counts.contains(&block_count),
+            "{block_count} blocks in 800 ms with a backlog of {backlog_bytes} bytes"
+        );
+    }
+}
+
+#[test]
+fn leader_budget_starts_at_40_kib_and_grows_while_full_blocks_complete_quickly() {
+    let fixture = start_busy_leader();
     let budgets: Vec<_> = fixture
         .application
         .build_requests
