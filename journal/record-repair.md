@@ -84,11 +84,32 @@ Pruned blocks below the log, and lost headers of payments, then cause a gap. Bef
 
 **Rejected.** Writers could refuse a record whose tips they have not proven. But release 0.4.0 shares the format and does not refuse, and `close` would need a validator.
 
-**Limits, reasoned and not reproduced.** The first two need a record of two chains that no outbox uses until a signed restart reverses all of its tips.
+## A restart is a rollback
 
-- Rule 4 skips payments that it cannot decide, and those below a header that the validators cannot supply. Otherwise each restart that loses an archive would give every record a gap.
-- Rule 4 keeps the position if the first reversal removed none of the record's payments. Below the log, no count reveals a payment that this position has skipped.
-- Rule 5 misses a rollback if the record is complete again before the query's next lookup.
+Rules 4 and 5 left three cases as reasoned limits. All were real, and testing the third found a fourth. The tests are in `mixed_records.rs`, and each failed with those rules.
+
+| Sequence | Result | Test |
+|---|---|---|
+| A signed restart follows an unsigned reversal, and the header of a reversed payment is lost. | It stayed settled. | `reports_no_reversed_payment_whose_header_is_lost_below_a_restart` |
+| The same, but its block is pruned and block time is constant. | It stayed settled. | `removes_a_pruned_payment_below_a_restart_while_block_time_is_constant` |
+| The unsigned reversal removes no recorded payment, and the new chain has one below the log. | The position skipped it. **It was paid twice.** | `finds_a_payment_below_a_restart_that_follows_an_unsigned_reversal` |
+| A search reads a reversed payment, and the record is correct again before the next lookup. | The query returned it. | `a_query_discards_a_reversed_match_that_is_removed_during_its_search` |
+| A search by content reads a reversed payment, and repeats after the rollback. | It kept the first match. | `a_repeated_query_discards_the_reversed_match_of_its_first_search` |
+
+**Wrong guess.** The first three seemed to need a record of two chains. The third has only one: no anchor lies between the two reversals.
+
+**Rules.** These replace rules 4 and 5. The code that moved the position back to the restart height is deleted.
+
+4. A restart that reverses an anchor causes an ordinary rollback. Its only privilege is that blocks from the restart height on need no header.
+5. A search returns the tips of its own transaction, and the query proves those. Each search starts without matches.
+
+**Cost.** A signed restart now has the costs of any rollback, and reads the feed again. Pruning causes no gap if the count shows that the record is complete.
+Pruned blocks below the log do cause one, as do lost headers of payments and undecided payments.
+
+**Rejected.** A counter of rollbacks returns to an earlier value when a backup is restored. Keeping the position up to a matching anchor fails because that anchor can be of another chain than the position.
+
+**Limit, reasoned and not reproduced.** A rollback that finds no reversed block keeps the undecided payments, and so does the proof of an import.
+That needs an import or a record of release 0.3.0, whose reversed payments are all in pruned blocks with the time of their parents.
 
 ## The failure of a test under load
 

@@ -401,26 +401,15 @@ impl History {
         self.view.lock().reader.read_restarts()
     }
 
-    /// Stores `restarts`, and drops the record's entries from `reversed_height` on.
-    pub fn apply_restarts(
-        &self,
-        restarts: &RestartHistory,
-        reversed_height: Option<Height>,
-        log_start: Height,
-    ) -> Result<(), OutboxError> {
+    pub fn store_restarts(&self, restarts: &RestartHistory) -> Result<(), OutboxError> {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.apply_restarts(
-            restarts,
-            reversed_height,
-            &anchors,
-            &self.read_log_bounds(log_start)?,
-        )?;
-        self.reset_view()
+        writer.store_restarts(restarts, &anchors)
     }
 
-    pub fn remove_blocks(&self, rollback: &Rollback) -> Result<(), OutboxError> {
+    /// See [`Record::remove_blocks`].
+    pub fn remove_blocks(&self, rollback: &Rollback) -> Result<bool, OutboxError> {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.remove_blocks(rollback, &anchors)?;
-        self.reset_view()
+        let is_applied = writer.remove_blocks(rollback, &anchors)?;
+        self.reset_view().map(|()| is_applied)
     }
 }

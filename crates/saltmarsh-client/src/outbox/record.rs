@@ -11,6 +11,7 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -22,6 +23,7 @@ use saltmarsh_types::{
     ValidatorId, impl_struct_codec,
 };
 
+use super::anchor::Anchor;
 use super::database::Database;
 use super::error::OutboxError;
 use super::index::{Entry, FINGERPRINT_BITS, FilterCache, Index};
@@ -29,7 +31,7 @@ use super::payment::PaymentReceipt;
 use contents::ContentIndex;
 pub(super) use contents::ContentSearch;
 pub(super) use metadata::{GapScan, Metadata};
-pub(super) use rollback::{BlockListing, LogBounds, PAYMENTS_PER_CHUNK, Rollback};
+pub(super) use rollback::{BlockListing, PAYMENTS_PER_CHUNK, Rollback};
 use rows::{Result, read_payment, read_row, write_row};
 
 /// Each transaction is synced, because the validators may have pruned its payments after a power loss.
@@ -87,6 +89,13 @@ pub(super) struct Snapshot {
     pub salt: [u8; 32],
 }
 
+/// The state of the record in the transaction of a search.
+pub(super) struct SearchState {
+    pub progress: Progress,
+    /// `None` unless [`Metadata::is_anchored`].
+    pub tips: Option<BTreeSet<Anchor>>,
+}
+
 /// One connection to the record. Its methods block.
 pub(super) struct Record {
     database: Database,
@@ -123,32 +132,37 @@ impl Record {
         )
     }
 
-    /// Shows the payments that can improve its matches to `search`. Returns the record's progress.
-    pub fn search_contents(&mut self, search: &mut ContentSearch) -> Result<Progress, OutboxError> {
+    /// Replaces the matches of `search` with those of the record.
+    pub fn search_contents(
+        &mut self,
+        search: &mut ContentSearch,
+    ) -> Result<SearchState, OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
+            // The matches of an earlier search may be reversed.
+            search.matches.clear();
             root.contents
                 .search_payments(connection, root.payment_count, search)?;
-            Ok(root.progress)
+            Ok(root.get_search_state())
         })
     }
 
-    /// Also returns the record's progress.
-    pub fn list_registrations(&mut self) -> Result<(Vec<PaymentReceipt>, Progress), OutboxError> {
+    pub fn list_registrations(
+        &mut self,
+    ) -> Result<(Vec<PaymentReceipt>, SearchState), OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
             let registrations = root
                 .contents
                 .list_registrations(connection, root.payment_count)?;
-            Ok((registrations, root.progress))
+            Ok((registrations, root.get_search_state()))
         })
     }
 
-    /// Returns the payments for which `is_match` holds, and the record's progress. It skips most of
-    /// those below `min_height`.
+    /// Returns the payments for which `is_match` holds. It skips most of those below `min_height`.
     pub fn list_payments(
         &mut self,
         min_height: Height,
         is_match: impl Fn(&PaymentReceipt) -> bool,
-    ) -> Result<(Vec<PaymentReceipt>, Progress), OutboxError> {
+    ) -> Result<(Vec<PaymentReceipt>, SearchState), OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
             let mut payments = Vec::new();
             root.contents.visit_payments(
@@ -159,7 +173,7 @@ impl Record {
                     payments.extend(Some(payment).filter(&is_match));
                 },
             )?;
-            Ok((payments, root.progress))
+            Ok((payments, root.get_search_state()))
         })
     }
 
@@ -322,6 +336,13 @@ impl Root {
             }
         }
         Ok(root)
+    }
+
+    fn get_search_state(&self) -> SearchState {
+        SearchState {
+            progress: self.progress,
+            tips: (self.metadata.is_anchored).then(|| self.metadata.tips.clone()),
+        }
     }
 
     fn write_rows(&mut self, connection: &Connection) -> Result<()> {

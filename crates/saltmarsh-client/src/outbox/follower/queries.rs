@@ -8,7 +8,10 @@ use super::{Follower, SyncTarget};
 use crate::outbox::error::OutboxError;
 use crate::outbox::history::{Extent, History, Lookup};
 use crate::outbox::payment::{ContentQuery, PaymentReceipt};
-use crate::outbox::record::ContentSearch;
+use crate::outbox::record::{ContentSearch, SearchState};
+
+/// It gets the start of the reference log, and replaces the results in its last parameter.
+type Query<T> = fn(&History, Height, &mut T) -> Result<(Extent, SearchState), OutboxError>;
 
 impl Follower {
     /// Whether `lookup` has searched every payment up to `end`, except those of an accepted gap.
@@ -59,18 +62,20 @@ impl Follower {
         &self,
         expected: Extent,
         mut state: T,
-        query: fn(&History, Height, &mut T) -> Result<Extent, OutboxError>,
+        query: Query<T>,
     ) -> Result<T, OutboxError> {
         loop {
             self.find_complete_payments(&[], expected.guard).await?;
             let attempt = self.access_history(move |history, log_start| {
                 Ok((query(history, log_start, &mut state)?, state))
             });
-            let extent;
-            (extent, state) = attempt.await?;
-            // Any writer can add reversed payments before the query. Their removal lowers the position.
-            let lookup = self.prove_history().await?;
-            if extent.reaches(expected.guard) && self.is_complete(&lookup, expected.guard) {
+            let (extent, searched);
+            ((extent, searched), state) = attempt.await?;
+            // Any writer can add reversed payments before the search, and remove them after it.
+            if let Some(tips) = searched.tips
+                && self.prove_tips(tips).await?
+                && extent.reaches(expected.guard)
+            {
                 return extent.check_gap(expected).map(|()| state);
             }
         }

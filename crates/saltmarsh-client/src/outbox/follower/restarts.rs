@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use saltmarsh_api::ErrorCode;
-use saltmarsh_types::{Height, RestartHistory};
+use saltmarsh_types::RestartHistory;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Follower;
@@ -82,7 +82,7 @@ impl Follower {
         }
     }
 
-    /// Returns false if the record first needed a rollback, after which the caller repeats the check.
+    /// Returns false if the record has changed since `lookup`, after which the caller repeats the check.
     async fn apply_restarts(
         &self,
         lookup: &Lookup,
@@ -110,34 +110,23 @@ impl Follower {
         let reversed_height = heights
             .filter(|height| unproven_heights.contains(height))
             .min();
-        if let Some(height) = reversed_height {
-            let earlier = self.compare_payments_below(height).await?;
-            if !earlier.reversed.is_empty() {
-                return self.remove_reversed_blocks(earlier).await.map(|()| false);
+        // Release 0.3.0 can have continued a record without anchors, so all of its blocks are compared later.
+        if reversed_height.is_some() && lookup.metadata.is_anchored {
+            // No anchor shows that the blocks below the restart are of the current chain.
+            let listing = self.list_blocks().await?;
+            if !listing.is_anchored
+                || listing.tips != lookup.metadata.tips
+                || !self
+                    .remove_reversed_blocks(listing, reversed_height)
+                    .await?
+            {
+                return Ok(false);
             }
         }
         self.history.anchors.lock().tips.extend(comparison.tips);
-        self.access_history(move |history, log_start| {
-            history.apply_restarts(&latest, reversed_height, log_start)
-        })
-        .await
-        .map(|()| true)
-    }
-
-    /// Finds the payments of a reversal that the restart at `height` does not explain.
-    /// The comparison ends at a header that the validators cannot supply.
-    async fn compare_payments_below(&self, height: Height) -> Result<Comparison, OutboxError> {
-        let mut blocks = Vec::from_iter(self.list_blocks().await?.payment_blocks);
-        blocks.retain(|block| block.height < height);
-        let mut comparison = Comparison::default();
-        match comparison.add_anchors(&self.client, blocks).await {
-            Err(error)
-                if error.code() == Some(ErrorCode::HistoryPruned)
-                    || error.is_history_unavailable() => {}
-            result => result?,
-        }
-        self.compare_payments(&mut comparison).await?;
-        Ok(comparison)
+        self.access_history(move |history, _| history.store_restarts(&latest))
+            .await
+            .map(|()| true)
     }
 
     /// Fails if the validators serve a chain without the latest restart block. Their statements about

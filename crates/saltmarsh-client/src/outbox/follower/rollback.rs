@@ -1,4 +1,4 @@
-//! Corrects the record after a reversal that no restart record explains.
+//! Corrects the record after a reversal, with or without a restart record.
 //!
 //! An import, a restored backup or an outbox that outlives a reversal can leave blocks of several
 //! chains in one record. So no block covers another, and each is compared with the current chain.
@@ -18,22 +18,29 @@ impl Follower {
     }
 
     /// Removes the payments that the chain lacks. The history then reads the feed from its start.
-    /// `comparison` has the results that the caller already knows.
+    /// The blocks from `restart_height` on are reversed, so they need no header. Returns whether the
+    /// record was rolled back.
     pub(super) async fn remove_reversed_blocks(
         &self,
-        mut comparison: Comparison,
-    ) -> Result<(), OutboxError> {
-        self.prove_restart_block().await?;
-        let listing = self.list_blocks().await?;
-        self.compare_anchors(&mut comparison, Vec::from_iter(listing.tips.clone()))
-            .await?;
-        let blocks = &(&listing.ancestors | &listing.payment_blocks) - &listing.tips;
-        self.compare_blocks(&mut comparison, Vec::from_iter(blocks))
-            .await?;
+        listing: BlockListing,
+        restart_height: Option<Height>,
+    ) -> Result<bool, OutboxError> {
+        let mut tips = Vec::from_iter(listing.tips.clone());
+        let mut blocks =
+            Vec::from_iter(&(&listing.ancestors | &listing.payment_blocks) - &listing.tips);
+        let mut comparison = Comparison::default();
+        if let Some(height) = restart_height {
+            for anchors in [&mut tips, &mut blocks] {
+                let reversed = anchors.extract_if(.., |anchor| anchor.height >= height);
+                comparison.reversed.extend(reversed);
+            }
+        }
+        self.compare_anchors(&mut comparison, tips).await?;
+        self.compare_blocks(&mut comparison, blocks).await?;
         if comparison.reversed.is_empty() {
             if listing.is_anchored {
                 // Another process has corrected the record.
-                return Ok(());
+                return Ok(false);
             }
             read_latest_height(&self.client, false).await?;
         } else {
@@ -43,6 +50,7 @@ impl Follower {
         let rollback = Rollback {
             listing,
             reversed: comparison.reversed,
+            restart_height,
         };
         self.access_history(move |history, _| history.remove_blocks(&rollback))
             .await

@@ -1,6 +1,6 @@
 //! Lookups that are valid for the validators' current chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
@@ -87,8 +87,10 @@ impl Follower {
             return Err(OutboxError::ChainReplaced { height });
         }
         if !lookup.metadata.is_anchored || !comparison.reversed.is_empty() {
-            let removal = self.remove_reversed_blocks(Comparison::default());
-            return removal.await.map(|()| false);
+            self.prove_restart_block().await?;
+            let listing = self.list_blocks().await?;
+            self.remove_reversed_blocks(listing, None).await?;
+            return Ok(false);
         }
         let mut known = self.history.anchors.lock();
         known.tips = &(&known.tips - &anchors) | &comparison.tips;
@@ -116,10 +118,7 @@ impl Follower {
     }
 
     /// Decides the ambiguous anchors of `comparison` by the payments of their blocks.
-    pub(super) async fn compare_payments(
-        &self,
-        comparison: &mut Comparison,
-    ) -> Result<(), OutboxError> {
+    async fn compare_payments(&self, comparison: &mut Comparison) -> Result<(), OutboxError> {
         let anchors = std::mem::take(&mut comparison.ambiguous);
         if anchors.is_empty() {
             return Ok(());
@@ -218,6 +217,17 @@ impl Follower {
             result => result?,
         }
         self.compare_payments(&mut comparison).await?;
+        Ok(comparison.reversed.is_empty() && comparison.undecided.is_empty())
+    }
+
+    /// Returns whether the chain has `tips`, which the record may no longer name.
+    pub(super) async fn prove_tips(&self, tips: BTreeSet<Anchor>) -> Result<bool, OutboxError> {
+        self.prove_history().await?;
+        if self.history.anchors.lock().contains_all(&tips) {
+            return Ok(true);
+        }
+        let mut comparison = Comparison::default();
+        Box::pin(self.compare_anchors(&mut comparison, Vec::from_iter(tips))).await?;
         Ok(comparison.reversed.is_empty() && comparison.undecided.is_empty())
     }
 

@@ -11,7 +11,7 @@ use super::{History, PAYMENTS_EXTENSION};
 use crate::outbox::anchor::Anchor;
 use crate::outbox::error::OutboxError;
 use crate::outbox::payment::PaymentReceipt;
-use crate::outbox::record::{BlockListing, LogBounds, Snapshot};
+use crate::outbox::record::{BlockListing, Snapshot};
 
 fn derive_import_id(path: &Path) -> u64 {
     let name = path.file_name().unwrap_or_default();
@@ -43,13 +43,6 @@ impl History {
             cursors.extend(payments.map(|payment| payment.receipt.cursor));
         }
         Ok(cursors)
-    }
-
-    pub(super) fn read_log_bounds(&self, start_height: Height) -> Result<LogBounds, OutboxError> {
-        Ok(LogBounds {
-            start_height,
-            imports: self.list_import_cursors(start_height.previous())?,
-        })
     }
 
     /// Adds the imported payments that the record lacks.

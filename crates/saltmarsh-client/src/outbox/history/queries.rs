@@ -7,33 +7,33 @@ use saltmarsh_types::Height;
 use super::{Extent, History};
 use crate::outbox::error::OutboxError;
 use crate::outbox::payment::PaymentReceipt;
-use crate::outbox::record::{ContentSearch, Progress, Record};
+use crate::outbox::record::{ContentSearch, Record, SearchState};
 
 impl History {
     /// Runs `query` on the record, and then shows it the payments in memory, some of which can be in the
-    /// record too. `query` returns the record's progress.
+    /// record too.
     fn query_payments<T>(
         &self,
         log_start: Height,
         state: &mut T,
-        query: impl FnOnce(&mut Record, &mut T) -> Result<Progress, OutboxError>,
+        query: impl FnOnce(&mut Record, &mut T) -> Result<SearchState, OutboxError>,
         visit_payment: impl Fn(&mut T, &PaymentReceipt),
-    ) -> Result<Extent, OutboxError> {
+    ) -> Result<(Extent, SearchState), OutboxError> {
         // The lock keeps payments from moving from the view to the record.
         let mut writer = self.writer.lock();
-        let progress = query(&mut writer, state)?;
+        let searched = query(&mut writer, state)?;
         let view = self.view.lock();
         for payment in view.blocks.values().flat_map(BTreeMap::values) {
             visit_payment(state, payment);
         }
-        Ok(view.compute_extent(&progress, log_start))
+        Ok((view.compute_extent(&searched.progress, log_start), searched))
     }
 
     pub fn search_contents(
         &self,
         log_start: Height,
         search: &mut ContentSearch,
-    ) -> Result<Extent, OutboxError> {
+    ) -> Result<(Extent, SearchState), OutboxError> {
         self.query_payments(
             log_start,
             search,
@@ -47,7 +47,7 @@ impl History {
         &self,
         log_start: Height,
         payments: &mut Vec<PaymentReceipt>,
-    ) -> Result<Extent, OutboxError> {
+    ) -> Result<(Extent, SearchState), OutboxError> {
         self.collect_payments(
             log_start,
             payments,
@@ -63,7 +63,7 @@ impl History {
         min_height: Height,
         is_match: impl Fn(&PaymentReceipt) -> bool,
         payments: &mut Vec<PaymentReceipt>,
-    ) -> Result<Extent, OutboxError> {
+    ) -> Result<(Extent, SearchState), OutboxError> {
         let is_match = |found: &PaymentReceipt| found.height() >= min_height && is_match(found);
         self.collect_payments(
             log_start,
@@ -78,19 +78,19 @@ impl History {
         &self,
         log_start: Height,
         payments: &mut Vec<PaymentReceipt>,
-        query: impl FnOnce(&mut Record) -> Result<(Vec<PaymentReceipt>, Progress), OutboxError>,
+        query: impl FnOnce(&mut Record) -> Result<(Vec<PaymentReceipt>, SearchState), OutboxError>,
         is_match: impl Fn(&PaymentReceipt) -> bool,
-    ) -> Result<Extent, OutboxError> {
+    ) -> Result<(Extent, SearchState), OutboxError> {
         let query = |record: &mut Record, payments: &mut Vec<_>| {
-            let progress;
-            (*payments, progress) = query(record)?;
-            Ok(progress)
+            let searched;
+            (*payments, searched) = query(record)?;
+            Ok(searched)
         };
-        let extent = self.query_payments(log_start, payments, query, |payments, payment| {
+        let result = self.query_payments(log_start, payments, query, |payments, payment| {
             payments.extend(Some(payment).filter(|payment| is_match(payment)));
         })?;
         payments.sort_by_key(|found| (found.receipt.cursor, found.payment.reference));
         payments.dedup();
-        Ok(extent)
+        Ok(result)
     }
 }

@@ -70,6 +70,7 @@ fn a_rollback_keeps_the_tip_of_a_payment_that_was_written_after_its_listing() {
         Rollback {
             reversed: &listing.tips | &listing.payment_blocks,
             listing,
+            restart_height: None,
         }
     };
     let find_second = || history.find_payments(&[second.payment.reference], Height(1));

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, TransactionBehavior};
-use saltmarsh_api::Cursor;
 use saltmarsh_types::{Height, RestartHistory};
 
 use super::contents::ContentIndex;
@@ -30,14 +29,8 @@ pub(in crate::outbox) struct Rollback {
     /// The blocks that were compared with the chain.
     pub listing: BlockListing,
     pub reversed: BTreeSet<Anchor>,
-}
-
-/// Tells which of the record's transfers the reference log has.
-pub(in crate::outbox) struct LogBounds {
-    /// The first height of the log.
-    pub start_height: Height,
-    /// An imported transfer may have had no reference, and so no entry in the log.
-    pub imports: BTreeSet<Cursor>,
+    /// From this height, `reversed` has every block of `listing`, without a comparison.
+    pub restart_height: Option<Height>,
 }
 
 fn read_chunks(
@@ -74,55 +67,28 @@ impl Record {
         })
     }
 
-    /// Stores `restarts`, and drops the entries from `reversed_height` on. Does nothing if another
-    /// process has already stored them.
-    pub fn apply_restarts(
+    /// Does nothing if another process has already stored `restarts`.
+    pub fn store_restarts(
         &mut self,
         restarts: &RestartHistory,
-        reversed_height: Option<Height>,
         known: &KnownAnchors,
-        log: &LogBounds,
     ) -> Result<(), OutboxError> {
-        self.run_transaction(
-            TransactionBehavior::Immediate,
-            |connection, root, filters| {
-                if read_restarts(connection)?
-                    .records()
-                    .starts_with(restarts.records())
-                {
-                    return Ok(());
-                }
-                write_row(
-                    connection,
-                    "REPLACE INTO restarts VALUES (?1, ?2, ?3)",
-                    0,
-                    restarts,
-                )?;
-                // Each block of a record without anchors is compared with the chain instead.
-                if let Some(height) = reversed_height.filter(|_| root.metadata.is_anchored) {
-                    root.rewind_progress(connection, height.previous(), log)?;
-                    let mut last_block = None;
-                    root.retain_payments(connection, filters, |payment| {
-                        let block =
-                            Some(Anchor::from(payment)).filter(|block| block.height < height);
-                        last_block = last_block.max(block);
-                        block.is_some()
-                    })?;
-                    let metadata = &mut root.metadata;
-                    metadata.tips.retain(|anchor| anchor.height < height);
-                    metadata.ancestors.retain(|anchor| anchor.height < height);
-                    // A restart without a record can have reversed the remaining blocks.
-                    metadata.tips.extend(metadata.ancestors.last().copied());
-                    metadata.tips.extend(last_block);
-                    metadata.unproven_height = metadata.unproven_height.min(height.previous());
-                    // Imported payments can be of either chain, so they are added and compared again.
-                    metadata.import_ids.clear();
-                    metadata.gap_scans.clear();
-                }
-                root.metadata.add_anchors(known);
-                root.write_rows(connection)
-            },
-        )
+        self.run_transaction(TransactionBehavior::Immediate, |connection, root, _| {
+            if read_restarts(connection)?
+                .records()
+                .starts_with(restarts.records())
+            {
+                return Ok(());
+            }
+            write_row(
+                connection,
+                "REPLACE INTO restarts VALUES (?1, ?2, ?3)",
+                0,
+                restarts,
+            )?;
+            root.metadata.add_anchors(known);
+            root.write_rows(connection)
+        })
     }
 
     /// `visit_chunk` gets all payments.
@@ -136,12 +102,12 @@ impl Record {
     }
 
     /// Removes the reversed payments, and moves the position to the start of the chain. Does nothing
-    /// if the record's payments have changed since `rollback.listing`.
+    /// and returns false if the record's payments have changed since `rollback.listing`.
     pub fn remove_blocks(
         &mut self,
         rollback: &Rollback,
         known: &KnownAnchors,
-    ) -> Result<(), OutboxError> {
+    ) -> Result<bool, OutboxError> {
         self.run_transaction(
             TransactionBehavior::Immediate,
             |connection, root, filters| {
@@ -151,7 +117,7 @@ impl Record {
                 if current.payment_count != listed.payment_count
                     || current.payment_blocks != listed.payment_blocks
                 {
-                    return Ok(());
+                    return Ok(false);
                 }
                 // No anchor shows from which chain the position and the counts were read.
                 root.progress = Progress::default();
@@ -165,8 +131,13 @@ impl Record {
                 metadata.gap_scans.clear();
                 metadata.tips = &metadata.tips - &listed.tips;
                 metadata.ancestors = &metadata.ancestors - &rollback.reversed;
+                if let Some(height) = rollback.restart_height {
+                    metadata.unproven_height = metadata.unproven_height.min(height.previous());
+                    // Imported payments can be of either chain, so they are added and compared again.
+                    metadata.import_ids.clear();
+                }
                 metadata.add_anchors(known);
-                root.write_rows(connection)
+                root.write_rows(connection).map(|()| true)
             },
         )
     }
@@ -210,36 +181,6 @@ impl Root {
         }
         let sql = "DELETE FROM payments WHERE id >= ?1";
         connection.execute(sql, [self.payment_count.cast_signed()])?;
-        Ok(())
-    }
-
-    fn rewind_progress(
-        &mut self,
-        connection: &Connection,
-        mut height: Height,
-        log: &LogBounds,
-    ) -> Result<()> {
-        let (mut progress, log_start) = (self.progress, log.start_height);
-        // The record does not show whether its count includes an import. Below the log, the count is 0.
-        let heights = height.next().max(log_start)..=progress.position.height;
-        if (log.imports.iter()).any(|cursor| heights.contains(&cursor.height)) {
-            height = height.min(log_start.previous());
-        }
-        // A count from the end of a gap includes payments at unknown heights.
-        if let Some(gap_start) = progress.gap_start.take_if(|_| height < progress.gap_end) {
-            (progress.position, progress.confirmed) = (gap_start, gap_start);
-            progress.gap_end = Height(0);
-        }
-        for guard in [&mut progress.position, &mut progress.confirmed] {
-            if guard.height <= height {
-                continue;
-            }
-            let heights = height.next().max(log_start)..=guard.height;
-            let count = self.list_cursors(connection, &heights)?.len() as u64;
-            guard.reference_count = guard.reference_count.saturating_sub(count);
-            guard.height = height;
-        }
-        self.progress = progress;
         Ok(())
     }
 }

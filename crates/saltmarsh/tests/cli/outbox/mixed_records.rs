@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use http_body_util::Full;
+use saltmarsh_api::paths;
 use saltmarsh_client::outbox::{ContentQuery, OutboxError};
+use saltmarsh_types::{Encode, Height};
 
 use super::omission::{forward_request, serve_pruned_history, start_proxies};
 use super::restarts::{NO_HEIGHTS, open_with_history, sign_restart};
@@ -153,6 +157,42 @@ async fn removes_a_reversed_payment_below_the_restart_from_a_record_of_two_rever
     assert_reversed_payment_is_paid(&network, &outbox).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_no_reversed_payment_whose_header_is_lost_below_a_restart() {
+    let mut network = start_network(1, ProtocolVersion::V4);
+    reverse_two_chains(&mut network).await;
+    let history = sign_restart(&network).await;
+    let entries = read_feed(&load_participant(&network, 0)).await;
+    let first_kept = entries.iter().find(|entry| entry.reference.is_some());
+    let lost_heights = Height(1)..first_kept.unwrap().cursor.height.previous();
+    let outbox = open_with_history(&network, "host", &history, lost_heights).await;
+    let reference = build_payment(0).reference;
+    let result = outbox.has_recorded_payment(reference).await;
+    assert!(
+        matches!(result, Err(OutboxError::HistoryPruned { .. })),
+        "{result:?}"
+    );
+}
+
+/// The first reversal removes no payment of the record, and no count covers the skipped one.
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_a_payment_below_a_restart_that_follows_an_unsigned_reversal() {
+    let mut network = start_network(1, ProtocolVersion::V2);
+    let _ = pay_without_guard(&network, 0).await;
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    add_blocks(&network, REVERSED_BLOCK_COUNT).await;
+    let outbox = open_outbox(&network, "host").await;
+    outbox.update_record().await.unwrap();
+    outbox.close().await.unwrap();
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let _ = pay_without_guard(&network, 1).await;
+    let history = sign_restart(&network).await;
+    upgrade_to_guards(&network);
+    let outbox = open_with_history(&network, "host", &history, NO_HEIGHTS).await;
+    pay_numbers(&outbox, 0..2).await;
+    assert_paid_once(&network, 2).await;
+}
+
 /// Storing the restart record adds a tip of the current chain, which must not cover the payment.
 #[tokio::test(flavor = "multi_thread")]
 async fn removes_a_payment_that_a_restart_has_reversed_from_a_record_without_anchors() {
@@ -167,9 +207,17 @@ async fn removes_a_payment_that_a_restart_has_reversed_from_a_record_without_anc
     assert_reversed_payment_is_paid(&network, &outbox).await;
 }
 
-/// The record is replaced after the outbox has read the anchors that it proves for the query.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_query_finds_no_reversed_payment_that_is_added_during_its_proof() {
+/// An outbox on the current chain, and a backup of its record with payment 0 of a reversed one.
+struct QueryFixture {
+    network: Network,
+    outbox: Outbox,
+    backup: Backup,
+    /// The proxy restores it at the next request for a proof.
+    pending_backup: Arc<Mutex<Option<Backup>>>,
+    query: ContentQuery,
+}
+
+async fn create_query_fixture() -> QueryFixture {
     let mut network = start_network(1, ProtocolVersion::V4);
     copy_directory(&mut network, DATA_DIRECTORY, "backup");
     add_blocks(&network, REVERSED_BLOCK_COUNT).await;
@@ -192,16 +240,72 @@ async fn a_query_finds_no_reversed_payment_that_is_added_during_its_proof() {
         }
     });
     let outbox = open_with_config(&network, &config.await).await;
-    let status = outbox.update_record().await.unwrap();
-    wait_for_proof_expiry().await;
-    *pending_backup.lock().unwrap() = Some(backup);
-    let queries = vec![ContentQuery {
+    let query = ContentQuery {
         content: reversed.payment.content(),
         is_derived_only: false,
-    }];
-    let matches = outbox.find_equal_payments(&status, queries, 0, |_| true);
+    };
+    QueryFixture {
+        network,
+        outbox,
+        backup,
+        pending_backup,
+        query,
+    }
+}
+
+/// The record is replaced after the outbox has read the anchors that it proves for the query.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_finds_no_reversed_payment_that_is_added_during_its_proof() {
+    let fixture = create_query_fixture().await;
+    let status = fixture.outbox.update_record().await.unwrap();
+    wait_for_proof_expiry().await;
+    *fixture.pending_backup.lock().unwrap() = Some(fixture.backup);
+    let matches = (fixture.outbox).find_equal_payments(&status, vec![fixture.query], 0, |_| true);
     assert_eq!(matches.await.unwrap().into_values().next(), None);
-    assert!(pending_backup.lock().unwrap().is_none());
+    assert!(fixture.pending_backup.lock().unwrap().is_none());
+}
+
+/// With `should_correct_record`, a complete record of the current chain replaces it during the search.
+async fn assert_query_discards_reversed_match(should_correct_record: bool) {
+    let fixture = create_query_fixture().await;
+    let (network, outbox) = (&fixture.network, &fixture.outbox);
+    let status = outbox.update_record().await.unwrap();
+    let has_matched = Arc::new(AtomicBool::new(false));
+    // The background task can correct the record before the search.
+    for number in 1..6 {
+        // A tip of another outbox causes a proof between the query's first lookup and its search.
+        add_blocks(network, 1).await;
+        let other = open_outbox(network, "host").await;
+        pay_numbers(&other, number..number + 1).await;
+        other.close().await.unwrap();
+        *fixture.pending_backup.lock().unwrap() = Some(fixture.backup.clone());
+        let state_directory = network.get_path("host");
+        let correction = should_correct_record.then(|| create_backup(&state_directory));
+        let match_flag = has_matched.clone();
+        let is_match = move |_: &PaymentReceipt| {
+            match_flag.store(true, Ordering::Relaxed);
+            if let Some(backup) = &correction {
+                Damage::Restore.damage_directory(&state_directory, backup);
+            }
+            true
+        };
+        let matches = outbox.find_equal_payments(&status, vec![fixture.query], 0, is_match);
+        assert_eq!(matches.await.unwrap().into_values().next(), None);
+        if has_matched.load(Ordering::Relaxed) {
+            return;
+        }
+    }
+    panic!("no search has read the reversed payment");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_query_discards_the_reversed_match_of_its_first_search() {
+    assert_query_discards_reversed_match(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_discards_a_reversed_match_that_is_removed_during_its_search() {
+    assert_query_discards_reversed_match(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -212,6 +316,33 @@ async fn removes_a_pruned_payment_from_a_record_of_two_chains_while_block_time_i
     let backup = reverse_recorded_payment(&mut network, 0).await;
     close_into_backup(&network, &backup).await;
     let outbox = open_with_pruned_history(&network).await;
+    let reference = build_payment(0).reference;
+    assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn removes_a_pruned_payment_below_a_restart_while_block_time_is_constant() {
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    for (path, bytes) in reverse_recorded_payment(&mut network, REVERSED_BLOCK_COUNT).await {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    let history = sign_restart(&network).await;
+    let first_height = history.records()[0].height;
+    add_blocks(&network, 2 * REVERSED_BLOCK_COUNT).await;
+    let encoding = bytes::Bytes::from(history.to_bytes());
+    let config = start_proxies(&network, move |_, url, request| {
+        let encoding = encoding.clone();
+        async move {
+            match request.uri().path() == paths::RESTARTS {
+                true => Ok(hyper::Response::new(Full::new(encoding))),
+                false => serve_pruned_history(url, request, first_height).await,
+            }
+        }
+    });
+    let outbox = open_with_config(&network, &config.await).await;
     let reference = build_payment(0).reference;
     assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
 }

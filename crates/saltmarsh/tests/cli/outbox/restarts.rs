@@ -157,3 +157,17 @@ async fn a_late_record_keeps_the_pruned_payments_of_the_restarted_chain() {
     let outbox = open_with_history(&network, host_name, &history, NO_HEIGHTS).await;
     assert_eq!(pay_and_close(outbox, 0..2).await, [true, false]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_that_reverses_a_payment_causes_no_gap_for_the_pruned_ones() {
+    let mut network = start_pruning_network(ProtocolVersion::V3);
+    wait_for_pruning(&network, &network.get_json(&format_transfer(0))["height"]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    add_blocks(&network, 60).await;
+    network.get_json(&format_transfer(1));
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let history = sign_restart(&network).await;
+    let host_name = crate::support::STATE_DIRECTORY;
+    let outbox = open_with_history(&network, host_name, &history, NO_HEIGHTS).await;
+    assert_eq!(pay_and_close(outbox, 0..2).await, [true, false]);
+}
