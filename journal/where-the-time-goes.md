@@ -79,3 +79,8 @@ They did not yet. One run each, on machines with up to 61% steal time. Both are 
   and 64,017 attempts failed with their streams. Six of the other seven generators had a p99 of 609 to 1,052.
 - **The second run's tail is one failed term.** The ingress validators refused 18,167 batches in the following seconds, although the links had 700 Mbit/s to spare.
 - **The last validators** were again on the machines with 43 to 61% steal time. In the first run, two of them stayed over 4 s behind.
+
+## After the connection budget and early proposals: commit ff5ebad9
+
+The question: the probable cause of that collapse, a probe of all validators before each new connection, does not occur with emulated links.
+Is the collapse gone, and what limits 151 validators now, also when a third of them crash?
