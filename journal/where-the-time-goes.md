@@ -84,3 +84,5 @@ They did not yet. One run each, on machines with up to 61% steal time. Both are 
 
 The question: the probable cause of that collapse, a probe of all validators before each new connection, does not occur with emulated links.
 Is the collapse gone, and what limits 151 validators now, also when a third of them crash?
+
+A further question followed: with 151 validators, do the early proposals cause the collapse at 25,000/s, by doubling the votes?
