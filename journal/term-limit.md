@@ -60,3 +60,9 @@ With 151 validators, `late-throttle` with `--duration-s 8 --onset-s 2` met four 
 Seven real processes with 8,000 singles/s on 100 Mbit/s lost one honest term in two of three runs, on a shared machine. The second had a trace: the fairness rule fired at the overload's onset, and the term limit did not.
 In two of those runs, the median batch that was refused learned that within 0.1 s, and a quarter after 0.4 s or more. Most of the latter were submitted in the overload's first 8 s.
 They were probably admitted first, and refused on a later attempt.
+
+## A test that passed by its schedule
+
+`censor-largest` under version 4 was an expected failure in release 0.4.0. It passed with these rules, and became an ordinary test.
+Later changes to the clients and the proposals shifted its schedule, and its p99 became 1,528 ms against the bound of 1,500. Another seed with 16 validators has 3,128.
+So the defect was never fixed, and the test is an expected failure again.
