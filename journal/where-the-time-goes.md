@@ -85,4 +85,40 @@ They did not yet. One run each, on machines with up to 61% steal time. Both are 
 The question: the probable cause of that collapse, a probe of all validators before each new connection, does not occur with emulated links.
 Is the collapse gone, and what limits 151 validators now, also when a third of them crash?
 
-A further question followed: with 151 validators, do the early proposals cause the collapse at 25,000/s, by doubling the votes?
+The clients' collapse is gone. At 25,000/s, the validators are now the limit. Every run is valid and passed its history check, and the worst machine had 54 to 59% steal time.
+The peaks lasted 30, 25 and 15 s. The third column is from a second set of machines.
+
+| | 10,000 singles/s, default parameters | 25,000 singles/s, `high-throughput` | The same again | `reference` |
+|---|---|---|---|---|
+| **Limit: p50; p99** | 388 to 435; 622 to 674, with a block every 400 ms | 238 to 292; 336 to 386 | | 388 to 435; 622 to 674 |
+| **Measured: p50; p99** | 394; **658** | 5,735; **30,926** | 547; **1,691** | 421; **668** |
+| Goodput/s; attempts per batch | 9,879; 1.2 | 12,976; 2.0 | 24,198; 1.2 | 10,195; 1.7 |
+| Refused batches | 2 | 311,925 | 58 | 0 |
+| Submission to proposal: p50; p99 | 127; 383 | 1,599; 25,180 | 129; 1,045 | 204; 427 |
+| Proposal to finality | 251; 341 | 845; 1,464 | 363; 729 | 195; 255 |
+| Finality to verified acknowledgement | 12; 49 | 39; 2,047 | 19; 314 | 13; 75 |
+| Median block voted by half; 90%; all | 77; 132; 386 | 110; 230; 994 | 111; 180; 774 | 51; 104; 144 |
+| Median block final at half; 90%; all | 264; 326; 616 | 802; 6,638; 10,833 | 346; 455; 5,607 | 208; 237; 292 |
+| Cores of the median validator; of the leader | 0.32; 0.32 | 0.53; 0.74 | 0.55; 0.70 | 0.10; 0.13 |
+| Its consensus thread computes; lacks a core; waits | 18%; 8%; 74% | 36%; 14%; 50% | 31%; 25%; 45% | 8%; 1%; 92% |
+| That thread in commits; in socket writes | 1%; 4% | 1%; 4% | 1%; 9% | 1%; 1% |
+| Sent Mbit/s: median; most | 83; 153 | 142; 215 | 135; 318 | 10; 19 |
+| Generators' CPU time per transfer, µs | 517 | 433 | 436 | 107, with reads |
+| Failed terms | 0 | 1 | 0 | 0 |
+
+The first run made 7 blocks per second, so its batches waited less for a proposal than the limit assumes.
+The run with a third of the validators crashing has no verdict, because one generator's history was not collected.
+
+**Why the last were last.** They were again on the machines with 44 to 57% steal time. At 25,000/s they fell 5 to 11 s behind, with half a core in use.
+In the second column, over a tenth of the validators did. A quorum then needs slower ones, and finality took 845 instead of 363 ms.
+Goodput fell to 4,000/s after the failed term, and did not regain the offered rate within the peak.
+
+**A wrong guess.** The early proposals raise the number of votes, so they seemed the cause of that collapse. A build that proposes early only at 20 instead of 5 times
+a block's votes ran just before the third column, on its machines. It was worse: 20,069/s at a p99 of 14,737, with 123,234 refused batches. It was not kept.
+
+**What stands in the way at 25,000/s.** The best p99 is over four times the limit, while no validator uses a whole core or a third of 1 Gbit/s.
+
+1. A voter needs 111 ms from the proposal to its vote, of which propagation is about 45. Notarization and finalization each take longer than a hop too.
+   The transport, decoding and execution share one thread, which computes or lacks a core for over half of the time.
+2. A validator that falls behind does not catch up during the peak.
+3. These runs cannot separate the product from the machines' tunnels and steal time. Three validators shared each machine.
