@@ -379,20 +379,6 @@ impl Lane {
         if is_consensus {
             *self.transport.shared.consensus_polled_at.lock() = now;
         }
-        thread_local! { static LAST: std::cell::Cell<Option<Instant>> = const { std::cell::Cell::new(None) }; }
-        if let Ok(v) = std::env::var("XR")
-            && self.kind != LaneKind::Sync
-            && LAST
-                .get()
-                .is_none_or(|t| now - t >= Duration::from_millis(v.parse().unwrap()))
-        {
-            LAST.set(Some(now));
-            for connection in self.connections.values() {
-                let socket = socket2::SockRef::from(&connection.session.stream);
-                socket.set_tcp_congestion(b"reno").unwrap();
-                socket.set_tcp_congestion(b"bbr").unwrap();
-            }
-        }
         if now - self.round_trips_read_at >= ROUND_TRIP_REFRESH_INTERVAL {
             self.round_trips_read_at = now;
             let peer_count = self.key_list.count_ids();
