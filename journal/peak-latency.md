@@ -51,9 +51,9 @@ In S6, the outage lasted only 4 s, and one term failed in each run.
 
 - **CUBIC** gains about 10 to 25 ms in the steady state, but [collapses under loss](transport.md#packet-loss).
 - **BBR restarts.** Selecting Reno and then BBR every second returns a connection to BBR's fast start, and avoids its periodic window of four packets.
-  The only good run of S6 had them, but it also used less CPU time throughout, and they did not help S4. They were not run with loss or narrow links.
+  The only good run of S6 had them, but it also used less CPU time throughout, and they did not help S4. They were not run with loss or narrow links. Commit ea1ebcba has them, with `XR=1000`.
 - **32,000 transfers per block.** S5-bulk made 40 to 50 full blocks per second, which is about what W = 16 allows. Larger blocks should lift that limit, but their one run was worse.
-- **jemalloc** had one run, without a measurement of memory.
+- **jemalloc** had one run, without a measurement of memory. Commit a817e49b has it.
 
 ## Open
 
