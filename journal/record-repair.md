@@ -108,8 +108,11 @@ Pruned blocks below the log do cause one, as do lost headers of payments and und
 
 **Rejected.** A counter of rollbacks returns to an earlier value when a backup is restored. Keeping the position up to a matching anchor fails because that anchor can be of another chain than the position.
 
-**Limit, reasoned and not reproduced.** A rollback that finds no reversed block keeps the undecided payments, and so does the proof of an import.
-That needs an import or a record of release 0.3.0, whose reversed payments are all in pruned blocks with the time of their parents.
+**Undecided payments.** A rollback that found no reversed block kept the undecided payments, and so did the proof of an import.
+So a reversed import stayed settled if its block was pruned and had its parent's time. `removes_a_reversed_import_whose_block_is_pruned_while_block_time_is_constant` reproduces that.
+An undecided import now causes a rollback, and every rollback removes the undecided payments. That also covers a record of release 0.3.0, which has no test for this case.
+
+The cost is a gap without any reversal, because a valid payment in such a block is removed too. An operator who accepts that gap must check its references elsewhere.
 
 ## The failure of a test under load
 

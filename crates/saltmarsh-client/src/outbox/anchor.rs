@@ -127,6 +127,11 @@ pub(super) struct Comparison {
 }
 
 impl Comparison {
+    /// Returns whether no anchor is `reversed` or `undecided`.
+    pub fn is_proven(&self) -> bool {
+        self.reversed.is_empty() && self.undecided.is_empty()
+    }
+
     /// `anchors` are in ascending order.
     pub async fn add_anchors(
         &mut self,

@@ -37,7 +37,7 @@ impl Follower {
         }
         self.compare_anchors(&mut comparison, tips).await?;
         self.compare_blocks(&mut comparison, blocks).await?;
-        if comparison.reversed.is_empty() {
+        if comparison.is_proven() {
             if listing.is_anchored {
                 // Another process has corrected the record.
                 return Ok(false);

@@ -86,7 +86,7 @@ impl Follower {
             let height = *self.reversed_height.get_or_init(|| anchor.height);
             return Err(OutboxError::ChainReplaced { height });
         }
-        if !lookup.metadata.is_anchored || !comparison.reversed.is_empty() {
+        if !lookup.metadata.is_anchored || !comparison.is_proven() {
             self.prove_restart_block().await?;
             let listing = self.list_blocks().await?;
             self.remove_reversed_blocks(listing, None).await?;
@@ -217,7 +217,7 @@ impl Follower {
             result => result?,
         }
         self.compare_payments(&mut comparison).await?;
-        Ok(comparison.reversed.is_empty() && comparison.undecided.is_empty())
+        Ok(comparison.is_proven())
     }
 
     /// Returns whether the chain has `tips`, which the record may no longer name.
@@ -228,7 +228,7 @@ impl Follower {
         }
         let mut comparison = Comparison::default();
         Box::pin(self.compare_anchors(&mut comparison, Vec::from_iter(tips))).await?;
-        Ok(comparison.reversed.is_empty() && comparison.undecided.is_empty())
+        Ok(comparison.is_proven())
     }
 
     /// Fails unless the chain has every block in the history, or the record is then corrected.

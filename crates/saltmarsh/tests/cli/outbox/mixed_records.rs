@@ -368,3 +368,22 @@ async fn does_not_repeat_a_pruned_import_after_a_reversal_while_block_time_is_co
     let result = outbox.send_payment(imported.payment).await;
     assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
 }
+
+/// No comparison finds a reversed block, because the only anchor is that of the import.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn removes_a_reversed_import_whose_block_is_pruned_while_block_time_is_constant() {
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let reversed = pay_without_reference(&network, 0).await;
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, reversed.height().0 + 2);
+    let outbox = open_with_pruned_history(&network).await;
+    outbox.import_payments(vec![reversed]).await.unwrap();
+    let reference = reversed.payment.reference;
+    assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
+    let gap_end = reversed.height();
+    let result = outbox.send_payment(reversed.payment).await;
+    assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
+}
