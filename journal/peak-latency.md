@@ -60,3 +60,8 @@ In S6, the outage lasted only 4 s, and one term failed in each run.
 - S4 probably needs more than this machine: 13 validators at 4 µs per transfer take 26 cores, beside the generator and the emulator. Their consensus threads lacked a core for a quarter of the run.
 - When delays exceed the window's target, the window shrinks even if they come from CPU time, and a backlog then drains slowly. That may explain the void runs of S6.
 - Nothing was run with 151 validators, or for a target's full duration.
+
+## Against release 0.4.0
+
+Three alternating runs of S1 gave no valid ratio. This build had a p99 of 562 to 587 ms. With its own benchmark, 314c72d did not finish within 60 s twice,
+and its third run overloaded that benchmark's emulator. S4 and S6 did not fit the time of that comparison.
