@@ -122,3 +122,8 @@ a block's votes ran just before the third column, on its machines. It was worse:
    The transport, decoding and execution share one thread, which computes or lacks a core for over half of the time.
 2. A validator that falls behind does not catch up during the peak.
 3. These runs cannot separate the product from the machines' tunnels and steal time. Three validators shared each machine.
+
+## One validator per machine: commit 992a4c85
+
+The question: three validators shared each machine above, and the targets give each one four cores. Is the miss at 25,000/s the product's or that set-up's?
+Which functions take a validator's time with 150 peers, and what happens when a third of them crash? One machine cannot run that many at this rate.
