@@ -127,3 +127,24 @@ a block's votes ran just before the third column, on its machines. It was worse:
 
 The question: three validators shared each machine above, and the targets give each one four cores. Is the miss at 25,000/s the product's or that set-up's?
 Which functions take a validator's time with 150 peers, and what happens when a third of them crash? One machine cannot run that many at this rate.
+
+Both runs are void, and both passed their history checks. The machines' steal time had a median of 12%, and exceeded 40% on a dozen.
+Their network tunnel took as much CPU time as a validator's consensus thread. The peaks lasted 25 and 35 s.
+
+| | 25,000 singles/s | The same, and 50 validators are down from 12 to 24 s |
+|---|---|---|
+| **Measured: p50; p99** | 452; **23,360** | 18,363; **43,134** |
+| Goodput/s; generator delay p99 | 21,138; 1,121 | 9,920; 706 |
+| Submission to proposal: p50; p99 | 104; 8,173 | 10,712; 33,746 |
+| Proposal to finality | 275; 485 | 324; 1,897 |
+| Finality to verified acknowledgement | 21; 12,802 | 57; 15,734 |
+| Median block voted by half; 90%; all | 89; 151; 536 | 85; 133; 520 |
+| Median block final at half; 90%; all | 277; 362; 10,527 | 457; 1,924; 8,080 |
+| Cores of the median validator; of the leader | 0.62; 0.73 | 0.47; 0.69 |
+| Failed honest terms; longest gap | 0; 408 | 3; 4,480 |
+
+- **The first run's tail is the set-up's.** One generator had 730 clients, and each client downloads a certificate of 67 KB for each block that has its payments.
+  That generator's p99 was 24 s. Six others had 800 to 1,385.
+- **The outage is a collapse of the product.** Its first 12 s had a p99 of 407 to 686 per second. Then all 101 survivors were needed, and two were 33 and 53 blocks behind.
+  One took 3 s to download them from an idle network. Finality then took 0.8 to 2 s, and honest terms failed, although no leader could have been faster.
+- **Recovery was slow too.** With finality back at 400 ms, goodput stayed near 12,000/s for 14 s. The returning validators needed 42 s to rejoin.
