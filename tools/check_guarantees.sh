@@ -6,7 +6,7 @@
 # BINARY_DIRECTORY names prebuilt programs. VALIDATOR_COUNT (default 7, at least 7) and
 # BLOCK_INTERVAL_MS (default 50) describe the network, which uses two loopback ports per validator
 # from BASE_PORT. RUN_DIRECTORY names a new directory that keeps the record, the logs and the data.
-# PROTOCOL_VERSION=5 tests that unreleased version, and needs a development build of the whole workspace.
+# PROTOCOL_VERSION (default 5) is the version of the genesis.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -39,17 +39,15 @@ restrict_accounts() {
     "$SALTMARSH" account freeze 3 --config "$network/authority.toml"
 }
 
-version_options=()
-if [[ ${PROTOCOL_VERSION:-} == 5 ]]; then
-    export SALTMARSH_TEST_UNRELEASED_PROTOCOL=1
-    version_options=(--set network.protocol_version=5 --set network.max_block_transfers=32000)
-fi
+protocol_version=${PROTOCOL_VERSION:-5}
+version_options=(--set "network.protocol_version=$protocol_version")
+((protocol_version < 5)) || version_options+=(--set network.max_block_transfers=32000)
 generate_network --hosts "$address_prefix.1" --set network.batch_ttl_ms=4000 "${version_options[@]}"
 control_validators init all
 control_validators start all
 start_recorder
 wait_until_ready
-[[ ${PROTOCOL_VERSION:-} != 5 ]] || restrict_accounts
+((protocol_version < 5)) || restrict_accounts
 
 for ((round = 0; round < round_count; round++)); do
     first=$(list_validators $((seed + round)) $((max_faulty_count - 1)))

@@ -23,11 +23,8 @@ BALANCE = 100_000_000
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("SALTMARSH_TEST_UNRELEASED_PROTOCOL", "1")
-        with run_devnet(tmp_path_factory.mktemp("version-5") / "devnet") as directory:
-            patch.undo()
-            yield directory
+    with run_devnet(tmp_path_factory.mktemp("version-5") / "devnet") as directory:
+        yield directory
 
 
 @pytest.fixture

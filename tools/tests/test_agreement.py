@@ -11,7 +11,6 @@ import sys
 import tempfile
 import unittest
 from pathlib import Path
-from unittest import mock
 
 from test_verify_proof import VECTOR_DIRECTORY, VECTORS, build_arguments, run_verifier, verifier
 
@@ -180,7 +179,6 @@ class AgreementTests(unittest.TestCase):
         output = self.run_process(["node", NOBLE_SCRIPT, "new.bin", "validators.json"])
         self.assertIn("ml-dsa-44", output)
 
-    @mock.patch.dict(os.environ, SALTMARSH_TEST_UNRELEASED_PROTOCOL="1")
     def test_verifiers_agree_on_range_proofs(self):
         with self.run_devnet():
             payment = "transfer --from 0 --amount 7 --json --to"
@@ -213,7 +211,6 @@ class AgreementTests(unittest.TestCase):
         ):
             self.assertEqual(self.assert_equal_statuses([*feed, key]), status)
 
-    @mock.patch.dict(os.environ, SALTMARSH_TEST_UNRELEASED_PROTOCOL="1")
     def test_verifiers_agree_on_protocol_version_5(self):
         Path(self.directory, "message.xml").write_text("<Document/>")
         Path(self.directory, "other.xml").write_text("<Document/>\n")

@@ -4,13 +4,11 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use saltmarsh_bench::commands::Command;
-use saltmarsh_types::ProtocolVersion;
 
 /// Exit code 1 means that the history check found a violation.
 const ERROR_EXIT_CODE: u8 = 2;
 
 fn main() -> ExitCode {
-    ProtocolVersion::enable_unreleased_version();
     Command::parse().execute().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ERROR_EXIT_CODE.into()

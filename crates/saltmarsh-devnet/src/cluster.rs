@@ -37,7 +37,6 @@ struct ValidatorProcess {
 pub struct LocalCluster {
     layout: NetworkLayout,
     processes: Vec<ValidatorProcess>,
-    environment: Vec<(OsString, OsString)>,
 }
 
 impl LocalCluster {
@@ -52,7 +51,6 @@ impl LocalCluster {
         Self {
             layout: layout.clone(),
             processes: processes.collect(),
-            environment: Vec::new(),
         }
     }
 
@@ -74,11 +72,6 @@ impl LocalCluster {
         let process = &mut self.processes[index];
         process.program = program.into();
         process.extra_arguments = extra_arguments.iter().map(OsString::from).collect();
-    }
-
-    /// Sets an environment variable for later starts of all validators.
-    pub fn set_variable(&mut self, name: impl Into<OsString>, value: impl Into<OsString>) {
-        self.environment.push((name.into(), value.into()));
     }
 
     pub fn start_all(&mut self) -> Result<()> {
@@ -106,7 +99,6 @@ impl LocalCluster {
             .args(["node", "--config"])
             .arg(self.layout.get_node_config_file(index))
             .args(&process.extra_arguments)
-            .envs(self.environment.iter().cloned())
             .stdin(stdin)
             .stdout(open_log()?)
             .stderr(open_log()?);

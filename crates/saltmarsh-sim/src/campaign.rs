@@ -117,11 +117,8 @@ impl fmt::Display for CampaignReport {
             if self.options.skips_rule_checks {
                 write!(formatter, " --skip-rule-checks")?;
             }
-            if self.options.has_latest_protocol {
-                write!(formatter, " --latest-protocol")?;
-            }
-            if self.options.has_unreleased_protocol {
-                write!(formatter, " --unreleased-protocol")?;
+            if let Some(version) = self.options.protocol_version {
+                write!(formatter, " --protocol-version {version}")?;
             }
             if self.options.has_unlimited_disk_loss {
                 write!(formatter, " --unlimited-disk-loss")?;

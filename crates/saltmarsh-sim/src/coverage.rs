@@ -41,8 +41,9 @@ pub(crate) enum CodePath {
     UndetectedRollback,
     EpochChange,
     EpochChangeWhileLost,
-    UpgradeToLatestProtocol,
-    EpochChangeUnderLatestProtocol,
+    /// A recent protocol has version 4 or later.
+    UpgradeToRecentProtocol,
+    EpochChangeUnderRecentProtocol,
     SeveralEpochsBehind,
     RepeatedBoundaryProposal,
     SettledTransfer,

@@ -2,8 +2,6 @@
 
 use std::fmt;
 use std::ops::RangeInclusive;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
 
 use saltmarsh_crypto::{PublicKey, Scheme};
 use serde::{Deserialize, Serialize};
@@ -18,19 +16,6 @@ pub struct ProtocolVersion(pub u16);
 
 impl_struct_codec!(ProtocolVersion { 0 });
 
-/// Enables [`ProtocolVersion::V5`] in the processes that tests start. Only a development build with
-/// the feature `testing` reads it, and no release build.
-#[cfg(feature = "testing")]
-pub const UNRELEASED_VERSION_VARIABLE: &str = "SALTMARSH_TEST_UNRELEASED_PROTOCOL";
-
-static MAX_SUPPORTED_VERSION: LazyLock<AtomicU16> = LazyLock::new(|| {
-    #[cfg(all(feature = "testing", debug_assertions))]
-    if std::env::var_os(UNRELEASED_VERSION_VARIABLE).is_some() {
-        return ProtocolVersion::V5.0.into();
-    }
-    ProtocolVersion::LATEST.0.into()
-});
-
 impl ProtocolVersion {
     /// The protocol of release 0.1.0.
     pub const V1: Self = Self(1);
@@ -40,21 +25,14 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     /// The protocol of release 0.4.0.
     pub const V4: Self = Self(4);
-    /// Unreleased, so its rules can still change. Only tests and benchmarks execute it.
+    /// The protocol of release 0.5.0.
     pub const V5: Self = Self(5);
     /// The version of new networks.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
-    /// Returns the versions whose epochs this process can execute.
+    /// Returns the versions whose epochs this build can execute.
     pub fn get_supported_range() -> RangeInclusive<Self> {
-        Self::V1..=Self(MAX_SUPPORTED_VERSION.load(Ordering::Relaxed))
-    }
-
-    /// Adds [`Self::V5`] to the supported range of this process. The feature alone does not, because
-    /// a build of the whole workspace enables it for the `saltmarsh` program too.
-    #[cfg(feature = "testing")]
-    pub fn enable_unreleased_version() {
-        MAX_SUPPORTED_VERSION.store(Self::V5.0, Ordering::Relaxed);
+        Self::V1..=Self::LATEST
     }
 
     pub fn check_supported(self) -> Result<(), UnsupportedProtocol> {

@@ -43,7 +43,6 @@ struct Options {
 }
 
 fn main() -> Result<()> {
-    ProtocolVersion::enable_unreleased_version();
     scheme::register_constant_message_scheme();
     let options = Options::parse();
     match &options.network_directory {

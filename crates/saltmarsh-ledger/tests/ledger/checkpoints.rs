@@ -8,7 +8,9 @@ use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_crypto::{Digest, generate_salts, hash_parts};
 use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotError, SnapshotManifest, Validity};
 use saltmarsh_types::testing::TestConfig;
-use saltmarsh_types::{AccountId, AccountRecord, Decode, Encode, Height, hash_account_leaves};
+use saltmarsh_types::{
+    AccountExtension, AccountId, AccountRecord, Decode, Encode, Height, Start, hash_account_leaves,
+};
 
 use crate::fixture::*;
 
@@ -128,11 +130,19 @@ fn account_paths_equal_those_of_one_tree_over_all_accounts() {
             restored.get_state().account_ranges(),
             fixture.ledger.get_reader().get_state().account_ranges()
         );
+        // A start has the height, and 16 bits of the index. The last transfer is receipt 0 of block 3.
+        let get_start = |index| match index {
+            0 | 19 if account_count > 19 => (3u64 << 16) + 1,
+            _ => 0,
+        };
         let records: Vec<_> = (0..)
             .zip(fixture.network.list_owners())
             .zip(generate_salts(salt_seed, 0))
             .map(|((index, owner), salt)| AccountRecord {
-                extension: None,
+                extension: Some(AccountExtension {
+                    restrictions: Default::default(),
+                    start: Start::from_bytes(get_start(index).to_bytes()).unwrap(),
+                }),
                 account: AccountId(index),
                 owner,
                 balance: fixture.get_balance(index),

@@ -426,8 +426,7 @@ fn feed_proves_an_expiry_only_if_it_covers_the_whole_validity() {
 
 #[test]
 fn starts_begin_with_the_first_block_of_version_5() {
-    ProtocolVersion::enable_unreleased_version();
-    let mut history = History::new(&build_config());
+    let mut history = History::new(&build_version_4_config());
     history.append_transfers(1, &[(0, (0, 10, 5))]);
     let validators = history.fixture.ledger.get_validator_set();
     let change =

@@ -6,7 +6,7 @@ use saltmarsh_ledger::{AccountState, Supply};
 use saltmarsh_types::Outcome::*;
 use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{
-    AccountId, Batch, Height, Operation, Outcome, ParticipantId, ProtocolVersion,
+    AccountId, Batch, Cursor, Height, Operation, Outcome, ParticipantId, ProtocolVersion,
 };
 
 use crate::fixture::*;
@@ -119,7 +119,10 @@ fn registers_participants_and_opens_accounts() {
     assert_outcomes(&mut fixture, cases);
     let state = fixture.ledger.get_reader().get_state();
     let expected = AccountState {
-        start: None,
+        start: Some(Cursor {
+            height: Height(1),
+            index: 10,
+        }),
         restrictions: Default::default(),
         owner: ParticipantId(2),
         balance: 7,

@@ -43,11 +43,21 @@ pub fn build_config() -> TestConfig {
 }
 
 pub fn build_version_5_config() -> TestConfig {
-    ProtocolVersion::enable_unreleased_version();
     TestConfig {
         protocol_version: ProtocolVersion::V5,
         ..build_config()
     }
+}
+
+pub fn select_version_4(config: TestConfig) -> TestConfig {
+    TestConfig {
+        protocol_version: ProtocolVersion::V4,
+        ..config
+    }
+}
+
+pub fn build_version_4_config() -> TestConfig {
+    select_version_4(build_config())
 }
 
 pub fn build_version_1_config() -> TestConfig {

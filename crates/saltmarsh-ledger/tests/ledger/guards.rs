@@ -12,7 +12,10 @@ use saltmarsh_types::{
     Height, MAX_TRANSFERS, Operation, Outcome, ParticipantId, ProtocolVersion, Reference, Transfer,
 };
 
-use crate::fixture::{Fixture, INITIAL_BALANCE, build_checkpoint_config, build_config};
+use crate::fixture::{
+    Fixture, INITIAL_BALANCE, build_checkpoint_config, build_config, build_version_4_config,
+    select_version_4,
+};
 
 /// `guard` is (height, reference_count), and each payment is (reference, amount).
 fn sign_payments(
@@ -77,7 +80,7 @@ fn concurrent_batches_with_one_guard_pay_each_reference_once() {
 
 #[test]
 fn a_guard_is_stale_only_if_an_entry_above_it_has_left_the_window() {
-    let mut fixture = Fixture::default();
+    let mut fixture = Fixture::new(&build_version_4_config());
     assert_eq!(finalize_payments(&mut fixture, None, &[(1, 1)]), [Settled]);
     for _ in 0..GUARD_WINDOW_BLOCKS {
         assert_eq!(
@@ -101,8 +104,7 @@ fn a_guard_is_stale_only_if_an_entry_above_it_has_left_the_window() {
 
 #[test]
 fn version_5_window_has_the_latest_blocks_within_the_reference_limit() {
-    ProtocolVersion::enable_unreleased_version();
-    let mut fixture = Fixture::new(&build_checkpoint_config(300, 20));
+    let mut fixture = Fixture::new(&select_version_4(build_checkpoint_config(300, 20)));
     // Reference 1 has entries at heights 1 and 2, and reference 2 only at height 1.
     finalize_payments(&mut fixture, None, &[(1, 0), (2, 0)]);
     finalize_payments(&mut fixture, None, &[(1, 0)]);
@@ -285,7 +287,6 @@ fn random_batches_match_a_model_of_the_whole_log_across_snapshots() {
 
 #[test]
 fn random_batches_match_the_model_across_the_upgrade_to_version_5() {
-    ProtocolVersion::enable_unreleased_version();
     // Only the first upgrade is in a checkpoint's block.
     check_random_batches(2000, 1000);
     check_random_batches(2000, 1001);
@@ -294,7 +295,7 @@ fn random_batches_match_the_model_across_the_upgrade_to_version_5() {
 /// The block at `upgrade_height` is the last one of protocol version 4.
 fn check_random_batches(block_count: u64, upgrade_height: u64) {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let mut fixture = Fixture::new(&build_checkpoint_config(50, 10));
+    let mut fixture = Fixture::new(&select_version_4(build_checkpoint_config(50, 10)));
     let mut models = [LogModel::default(), LogModel::default()];
     let (mut outcome_counts, mut snapshot_count) = ([0; Outcome::ALL.len()], 0);
     for height in 1..=block_count {

@@ -7,10 +7,8 @@ use saltmarsh_types::*;
 
 use crate::fixture::*;
 
-fn upgrade_ledger(config: &TestConfig, max_block_transfers: u64) -> Fixture {
-    ProtocolVersion::enable_unreleased_version();
+fn raise_block_limit(config: &TestConfig, max_block_transfers: u64) -> Fixture {
     let mut fixture = Fixture::new(config);
-    fixture.change_protocol(ProtocolVersion::V5, |_| {});
     fixture.change_protocol(ProtocolVersion::V5, |parameters| {
         parameters.max_block_transfers = max_block_transfers
     });
@@ -21,8 +19,9 @@ fn upgrade_ledger(config: &TestConfig, max_block_transfers: u64) -> Fixture {
 fn block_above_max_block_transfers_is_invalid() {
     for (mut fixture, batch_sizes, limit) in [
         (Fixture::default(), &[4000, 1][..], 4000),
+        (Fixture::new(&build_version_4_config()), &[4000, 1], 4000),
         (
-            upgrade_ledger(&build_config(), 10_000),
+            raise_block_limit(&build_config(), 10_000),
             &[4000, 4000, 2000, 1],
             10_000,
         ),
@@ -44,7 +43,7 @@ fn block_above_max_block_transfers_is_invalid() {
 
 #[test]
 fn replay_rejects_a_block_above_max_block_transfers() {
-    let mut fixture = Fixture::default();
+    let mut fixture = Fixture::new(&build_version_4_config());
     let batches = [4000, 1].map(|size| fixture.sign_sized_batch(0, size));
     let mut block = fixture.build_child(&fixture.get_head(), &batches);
     let mut outcomes = fixture.validate_block(&block).outcomes.clone();
@@ -69,7 +68,7 @@ fn replay_rejects_a_block_above_max_block_transfers() {
 
 #[test]
 fn upgrade_cannot_raise_max_block_transfers() {
-    let mut fixture = Fixture::default();
+    let mut fixture = Fixture::new(&build_version_4_config());
     let current = fixture.ledger.get_validator_set();
     let change = build_protocol_change(current, ProtocolVersion::V5, |parameters| {
         parameters.max_block_transfers = 10_000
@@ -81,7 +80,7 @@ fn upgrade_cannot_raise_max_block_transfers() {
 
 #[test]
 fn mempool_has_a_full_block_at_max_block_transfers() {
-    let mut fixture = upgrade_ledger(&build_config(), 10_000);
+    let mut fixture = raise_block_limit(&build_config(), 10_000);
     let mempool = fixture.create_mempool();
     for (transfer_count, is_full) in [(4000, false), (4000, false), (1999, false), (1, true)] {
         fixture.submit_sized_batch(&mempool, 0, transfer_count);
@@ -98,7 +97,7 @@ fn largest_block_executes_with_distinct_accounts_and_enters_a_snapshot() {
         participant_count: 1,
         ..build_checkpoint_config(4, 4)
     };
-    let mut fixture = upgrade_ledger(&config, 32_000);
+    let mut fixture = raise_block_limit(&config, 32_000);
     let transfers: Vec<_> = (0..32_000)
         .map(|index| Transfer {
             reference: Some(Reference::from_bytes(u128::from(index + 1).to_bytes()).unwrap()),

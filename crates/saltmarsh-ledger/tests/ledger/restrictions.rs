@@ -86,7 +86,7 @@ fn restrictions_apply_immediately_and_in_order() {
 #[test]
 fn suspended_payee_is_blocked_from_the_next_block_since_version_5() {
     for (config, expected) in [
-        (build_config(), Settled),
+        (build_version_4_config(), Settled),
         (build_version_5_config(), PayeeBlocked),
     ] {
         let mut fixture = Fixture::new(&config);
@@ -129,8 +129,7 @@ fn take_checkpoint(fixture: &mut Fixture) -> Checkpoint {
 /// The previous release computes the root of the last block of version 4 too.
 #[test]
 fn record_has_the_version_of_its_checkpoint_block() {
-    ProtocolVersion::enable_unreleased_version();
-    let mut fixture = Fixture::new(&build_checkpoint_config(2, 1));
+    let mut fixture = Fixture::new(&select_version_4(build_checkpoint_config(2, 1)));
     fixture.finalize_batches(&[]);
     fixture.change_protocol(ProtocolVersion::V5, |_| {});
     let checkpoint = take_checkpoint(&mut fixture);

@@ -3,10 +3,13 @@
 use saltmarsh_crypto::SecretKey;
 use saltmarsh_ledger::{BatchError, ObservedBlock};
 use saltmarsh_types::Outcome::{
-    NotAuthorized, ParticipantSuspended, Settled, SuspensionMismatch, UnknownParticipant,
+    NotAuthorized, ParticipantSuspended, PayeeBlocked, Settled, SuspensionMismatch,
+    UnknownParticipant,
 };
 use saltmarsh_types::testing::{TestConfig, derive_key};
-use saltmarsh_types::{Batch, BatchKey, Height, Operation, ParticipantId, ProtocolVersion};
+use saltmarsh_types::{
+    Batch, BatchKey, Height, Operation, Outcome, ParticipantId, ProtocolVersion,
+};
 
 use crate::fixture::*;
 use crate::hash_scheme::register_hash_scheme;
@@ -78,7 +81,18 @@ fn sign_resumption(fixture: &Fixture, signer: u32, height: u64) -> Batch {
 
 #[test]
 fn suspension_and_resumption_apply_from_the_next_block_and_survive_a_snapshot() {
-    let mut fixture = start_with_offline_key(&build_checkpoint_config(2, 2));
+    let config = build_checkpoint_config(2, 2);
+    check_suspension_and_resumption(&config, PayeeBlocked, INITIAL_BALANCE - 1);
+    check_suspension_and_resumption(&select_version_4(config), Settled, INITIAL_BALANCE + 6);
+}
+
+/// `credit_outcome` is that of a payment to the suspended participant.
+fn check_suspension_and_resumption(
+    config: &TestConfig,
+    credit_outcome: Outcome,
+    expected_balance: u64,
+) {
+    let mut fixture = start_with_offline_key(config);
     let pay = |fixture: &Fixture| fixture.sign_transfers(0, &[(0, 10, 1)]);
     assert_eq!(
         fixture.finalize_batches(&[sign_own_suspension(&fixture), pay(&fixture)]),
@@ -98,7 +112,7 @@ fn suspension_and_resumption_apply_from_the_next_block_and_survive_a_snapshot() 
     assert_eq!(
         fixture.finalize_batches(&batches),
         [
-            Settled,
+            credit_outcome,
             ParticipantSuspended,
             NotAuthorized,
             Settled,
@@ -106,7 +120,7 @@ fn suspension_and_resumption_apply_from_the_next_block_and_survive_a_snapshot() 
             ParticipantSuspended
         ]
     );
-    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE + 6);
+    assert_eq!(fixture.get_balance(0), expected_balance);
     assert_eq!(
         fixture.finalize_batches(&[pay(&fixture), sign_own_suspension(&fixture)]),
         [Settled; 2]

@@ -154,7 +154,7 @@ fn earlier_version_refuses_each_new_field_in_admission_validation_and_replay() {
     let operations = operations.map(|operation| BatchContent::Operation(operation.into()));
     let expected = BatchError::ProtocolTooOld(ProtocolVersion::V5);
     for content in transfers.iter().chain(&operations) {
-        let mut fixture = Fixture::default();
+        let mut fixture = Fixture::new(&build_version_4_config());
         let batches = [fixture.sign_content(0, content)];
         let result = fixture
             .ledger

@@ -187,10 +187,10 @@ impl ChainModel {
         let next = current.derive_next_set(&block.batches, header.height);
         let next = next.expect("invalid block: a final validator change applies");
         if next != *current {
-            if current.protocol_version() == ProtocolVersion::LATEST {
-                coverage.record_event(CodePath::EpochChangeUnderLatestProtocol);
-            } else if next.protocol_version() == ProtocolVersion::LATEST {
-                coverage.record_event(CodePath::UpgradeToLatestProtocol);
+            if current.protocol_version() >= ProtocolVersion::V4 {
+                coverage.record_event(CodePath::EpochChangeUnderRecentProtocol);
+            } else if next.protocol_version() >= ProtocolVersion::V4 {
+                coverage.record_event(CodePath::UpgradeToRecentProtocol);
             }
             self.epochs.push((next, header.height));
         }

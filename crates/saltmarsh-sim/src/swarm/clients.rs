@@ -96,7 +96,7 @@ impl Run {
         let transfers = (0..self.random.random_range(1..=4))
             .map(|_| self.draw_transfer())
             .collect();
-        if self.plan.has_unreleased_protocol {
+        if self.plan.protocol_version >= ProtocolVersion::V5 {
             let content = self.draw_version_5_content(participant, transfers);
             return self
                 .cluster
@@ -156,10 +156,7 @@ impl Run {
             self.key_generation += 1;
             build_key_rotation(&validators, id, self.key_generation)
         } else if fault == Fault::ProtocolChange {
-            let version = match self.plan.has_unreleased_protocol {
-                true => ProtocolVersion::V5,
-                false => ProtocolVersion::LATEST,
-            };
+            let version = self.plan.protocol_version;
             build_protocol_change(&validators, version, |parameters| {
                 if validators.rules().has_large_blocks {
                     parameters.max_block_transfers =

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use saltmarsh_types::{Batch, Digest};
+use saltmarsh_types::{Batch, Digest, ProtocolVersion};
 use strum::IntoEnumIterator;
 
 use self::disk_faults::Backups;
@@ -41,12 +41,9 @@ pub struct RunOptions {
     /// Lose any number of disks in every seed, not in one of 16. Many seeds then check only safety
     #[arg(long = "unlimited-disk-loss")]
     pub has_unlimited_disk_loss: bool,
-    /// Start with the latest protocol version, not with version 1 or 3
-    #[arg(long = "latest-protocol")]
-    pub has_latest_protocol: bool,
-    /// Start with or upgrade to the unreleased protocol version 5, and use its features
-    #[arg(long = "unreleased-protocol", conflicts_with = "has_latest_protocol")]
-    pub has_unreleased_protocol: bool,
+    /// Start with this protocol version, or upgrade from 4 to 5 [default: start with 1 or 3, and upgrade to 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=ProtocolVersion::LATEST.0.into()))]
+    pub protocol_version: Option<u16>,
     /// Print every event
     #[arg(long = "trace")]
     pub is_trace_enabled: bool,

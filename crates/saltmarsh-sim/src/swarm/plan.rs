@@ -46,7 +46,8 @@ pub(super) struct Plan {
     pub behaviors: BTreeMap<Behavior, f64>,
     /// Whether any number of disks may be lost at once. Safety must hold regardless.
     pub has_unlimited_disk_loss: bool,
-    pub has_unreleased_protocol: bool,
+    /// The version that a protocol change proposes.
+    pub protocol_version: ProtocolVersion,
 }
 
 impl Plan {
@@ -98,7 +99,9 @@ impl Plan {
             twin_nodes,
             behaviors,
             has_unlimited_disk_loss: random.random_ratio(1, 16) || options.has_unlimited_disk_loss,
-            has_unreleased_protocol: options.has_unreleased_protocol,
+            protocol_version: options
+                .protocol_version
+                .map_or(ProtocolVersion::V4, ProtocolVersion),
         }
     }
 
@@ -120,15 +123,14 @@ impl Plan {
             term_duration_ms: choose_value(random, [100, 400, 1000, 4000]),
             ..Parameters::default()
         };
-        if options.has_unreleased_protocol {
-            ProtocolVersion::enable_unreleased_version();
+        if self.protocol_version >= ProtocolVersion::V5 {
             let is_upgraded = self.faults.contains(&Fault::ProtocolChange) && random.random();
             config.genesis.protocol_version = match is_upgraded {
-                true => ProtocolVersion::LATEST,
-                false => ProtocolVersion::V5,
+                true => ProtocolVersion::V4,
+                false => self.protocol_version,
             };
-        } else if options.has_latest_protocol {
-            config.genesis.protocol_version = ProtocolVersion::LATEST;
+        } else if options.protocol_version.is_some() {
+            config.genesis.protocol_version = self.protocol_version;
         } else if random.random_ratio(1, 6) {
             config.genesis.protocol_version = ProtocolVersion::V1;
             // Version 1 has none of the later parameters.

@@ -30,7 +30,6 @@ fn finalize_batches(cluster: &mut Cluster, batches: &[Batch]) {
 
 #[test]
 fn large_blocks_are_finalized_stored_proven_and_downloaded() {
-    ProtocolVersion::enable_unreleased_version();
     let mut config = ClusterConfig::new(4);
     config.genesis.protocol_version = ProtocolVersion::V4;
     config.genesis.parameters.checkpoint_interval_blocks = 1024;

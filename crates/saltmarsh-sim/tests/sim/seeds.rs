@@ -33,20 +33,20 @@ fn promises_hold_and_every_fault_and_path_occurs() {
 }
 
 #[test]
-fn promises_hold_from_a_genesis_of_the_latest_protocol_version() {
+fn promises_hold_from_a_genesis_of_protocol_version_4() {
     let options = RunOptions {
-        has_latest_protocol: true,
+        protocol_version: Some(4),
         ..RunOptions::default()
     };
     let report = run_campaign(4000..4300, options);
-    let seed_count = report.coverage["path/epoch_change_under_latest_protocol"];
+    let seed_count = report.coverage["path/epoch_change_under_recent_protocol"];
     assert!(seed_count >= 20, "{report}");
 }
 
 #[test]
 fn promises_hold_in_protocol_version_5_and_each_of_its_outcomes_occurs() {
     let options = RunOptions {
-        has_unreleased_protocol: true,
+        protocol_version: Some(5),
         ..RunOptions::default()
     };
     run_campaign(7000..7250, options);

@@ -14,7 +14,7 @@ use saltmarsh_types::{
 };
 
 use super::segment::SegmentBoundary;
-use crate::envelope::{COMMIT_TAG, DIRECTORY_VERSION, DataDirectory, RESTARTED_DIRECTORY_VERSION};
+use crate::envelope::{COMMIT_TAG, DIRECTORY_VERSION, DataDirectory, MIN_DIRECTORY_VERSION};
 use crate::file_system::check_readable;
 use crate::frame::{FrameCodec, Integrity};
 use crate::{Result, StorageError, reject_newer_format};
@@ -236,7 +236,7 @@ pub(super) struct CommitFiles {
     next_sequence: u64,
     /// The size of both files; 0 until they are replaced.
     file_bytes: usize,
-    format_version: u8,
+    has_restarts: bool,
 }
 
 impl CommitFiles {
@@ -273,10 +273,7 @@ impl CommitFiles {
             Self {
                 next_sequence,
                 file_bytes: 0,
-                format_version: match has_restarts {
-                    true => RESTARTED_DIRECTORY_VERSION,
-                    false => DIRECTORY_VERSION,
-                },
+                has_restarts,
             },
             latest.map(|record| record.commit),
             integrity,
@@ -289,8 +286,11 @@ impl CommitFiles {
             other_file_bytes: self.file_bytes as u64,
             commit: commit.clone(),
         };
-        let envelope =
-            directory.encode_with_version(COMMIT_TAG, self.format_version, &record.to_bytes());
+        let version = match self.has_restarts || commit.chain.tip.version.has_entries() {
+            true => DIRECTORY_VERSION,
+            false => MIN_DIRECTORY_VERSION,
+        };
+        let envelope = directory.encode_with_version(COMMIT_TAG, version, &record.to_bytes());
         let frame = FrameCodec::new(&[COMMIT_TAG]).encode_frame(self.next_sequence, &envelope);
         (COMMIT_PATHS[self.next_sequence as usize % 2], frame)
     }

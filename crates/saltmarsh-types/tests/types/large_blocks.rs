@@ -74,8 +74,9 @@ fn encoded_default_block_limit_is_invalid() {
 }
 
 #[test]
-fn version_5_is_unsupported_by_default() {
-    assert_error_contains(ProtocolVersion::V5.check_supported(), "range 1 to 4");
+fn only_versions_up_to_5_are_supported() {
+    ProtocolVersion::V5.check_supported().unwrap();
+    assert_error_contains(ProtocolVersion(6).check_supported(), "range 1 to 5");
 }
 
 #[test]
@@ -91,7 +92,7 @@ fn profile_raises_the_block_limit_only_if_the_version_permits_it() {
 #[test]
 fn transition_chain_contains_a_raised_block_limit() {
     let mut chain = SAMPLE.chain.fork_at(2);
-    for limit in [4000, 32_000, 4000] {
+    for limit in [32_000, 4000] {
         let change =
             testing::build_protocol_change(chain.validators(), ProtocolVersion::V5, |parameters| {
                 parameters.max_block_transfers = limit;

@@ -10,7 +10,7 @@ use saltmarsh_client::read_genesis;
 use saltmarsh_devnet::{
     LocalCluster, NetworkLayout, NetworkSpec, distribute_operator_token, generate_network,
 };
-use saltmarsh_types::{Genesis, ParticipantId, Profile, ProtocolVersion};
+use saltmarsh_types::{Genesis, ParticipantId, Profile};
 
 use crate::local_network::{listen_for_shutdown, start_cluster};
 use crate::output::print_field;
@@ -51,7 +51,6 @@ pub struct Arguments {
 impl Arguments {
     fn build_spec(&self) -> NetworkSpec {
         let mut spec = NetworkSpec::new(&self.output_directory, self.validators.unwrap_or(4));
-        spec.protocol_version = *ProtocolVersion::get_supported_range().end();
         spec.participant_count = self.participants.unwrap_or(spec.participant_count);
         spec.account_count = self.accounts.unwrap_or(spec.account_count);
         spec.parameters = spec

@@ -13,16 +13,13 @@ use saltmarsh_client::{
     Client, ClientOptions, Feed, FeedOptions, ParticipantId, RangeEnd, RangeStart,
 };
 use saltmarsh_types::testing::build_batch_id;
-use saltmarsh_types::{
-    Cursor, Decode, Encode, Height, ProtocolVersion, RangeProof, RangeSubject,
-    UNRELEASED_VERSION_VARIABLE,
-};
+use saltmarsh_types::{Cursor, Decode, Encode, Height, ProtocolVersion, RangeProof, RangeSubject};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
 use crate::sdk::load_participant;
-use crate::support::{Network, TIMEOUT, build_command, collect_output, wait_until};
+use crate::support::{Network, TIMEOUT, wait_until};
 use crate::version_5::{BALANCE, start_version_5_network};
 
 const BANK_B: &str = "--config participants/1.toml";
@@ -107,11 +104,7 @@ fn feeds_statements_and_past_balances_are_proven_before_and_after_archiving() {
     // This empties the caches.
     network.restart_validators();
     check_proofs(&network, heights);
-    let mut audit = build_command(
-        &network.get_path(""),
-        &format!("audit {} --json", location.display()),
-    );
-    let report = collect_output(audit.env(UNRELEASED_VERSION_VARIABLE, "1")).parse_json(0);
+    let report = network.get_json(&format!("audit {}", location.display()));
     assert_eq!(report["transfer_count"], 3);
 }
 
@@ -335,10 +328,7 @@ async fn slow_download_of_many_pages_outlasts_the_heads_of_its_certificate() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn feed_continues_with_proofs_after_the_upgrade_to_version_5() {
-    let mut network = Network::generate(1, |_| {});
-    network
-        .cluster
-        .set_variable(UNRELEASED_VERSION_VARIABLE, "1");
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V4);
     network.start_validators();
     let pay = || {
         network.get_json("transfer --from 0 --to 250 --amount 1")["height"]
@@ -352,8 +342,7 @@ async fn feed_continues_with_proofs_after_the_upgrade_to_version_5() {
         "governance approve proposal.json --administration-key administration/0.key",
         "governance submit proposal.json approval-0.json",
     ] {
-        let mut command = build_command(&network.get_path(""), arguments);
-        collect_output(command.env(UNRELEASED_VERSION_VARIABLE, "1")).assert_result(0, "");
+        network.run_command(arguments).assert_result(0, "");
     }
     let new_height = pay();
     let participant = load_participant(&network, 0);

@@ -5,7 +5,6 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use saltmarsh_devnet::{GeneratedNetwork, LocalCluster, NetworkSpec, generate_network};
-use saltmarsh_types::{ProtocolVersion, UNRELEASED_VERSION_VARIABLE};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -92,10 +91,7 @@ impl Network {
         spec.node_config.storage.min_free_bytes = 0;
         edit_spec(&mut spec);
         let generated = generate_network(&spec).unwrap();
-        let mut cluster = LocalCluster::new(&generated.layout, PROGRAM);
-        if spec.protocol_version == ProtocolVersion::V5 {
-            cluster.set_variable(UNRELEASED_VERSION_VARIABLE, "1");
-        }
+        let cluster = LocalCluster::new(&generated.layout, PROGRAM);
         Self {
             cluster,
             generated,

@@ -2,12 +2,10 @@
 
 use std::fs;
 
-use saltmarsh_types::{ProtocolVersion, UNRELEASED_VERSION_VARIABLE};
+use saltmarsh_types::ProtocolVersion;
 use serde_json::{Value, json};
 
-use crate::support::{
-    INITIAL_BALANCE, Network, Output, TIMEOUT, build_command, collect_output, wait_until,
-};
+use crate::support::{INITIAL_BALANCE, Network, Output, TIMEOUT, wait_until};
 
 pub const BALANCE: u64 = 100_000_000;
 const BANK_B: &str = "--config participants/1.toml";
@@ -167,11 +165,7 @@ fn restrictions_reject_payments_and_survive_a_restart_an_audit_and_a_proof() {
 
     network.cluster.stop_all();
     let audit = "audit validators/0/data --genesis genesis.json";
-    network
-        .run_command(audit)
-        .assert_result(1, "protocol_version 5");
-    let mut command = build_command(network.directory.path(), audit);
-    collect_output(command.env(UNRELEASED_VERSION_VARIABLE, "1")).assert_result(0, "");
+    network.run_command(audit).assert_result(0, "");
 }
 
 #[test]

@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use saltmarsh_client::outbox::{OutboxError, PaymentRequest};
 use saltmarsh_client::{Height, Outcome, TransferOptions};
-use saltmarsh_types::UNRELEASED_VERSION_VARIABLE;
 
 use super::*;
-use crate::support::{INITIAL_BALANCE, TIMEOUT, build_command, collect_output};
+use crate::support::{INITIAL_BALANCE, TIMEOUT};
 
 const GROUP_SIZE: u32 = 3;
 
@@ -59,8 +58,7 @@ async fn pay_groups(outbox: Outbox, load: Arc<Load>) -> Vec<PaymentReceipt> {
 /// Returns the last height of version 4.
 fn upgrade_to_version_5(network: &Network) -> Height {
     let run_command = |arguments: &str| {
-        let mut command = build_command(network.directory.path(), arguments);
-        let output = collect_output(command.env(UNRELEASED_VERSION_VARIABLE, "1"));
+        let output = network.run_command(arguments);
         output.assert_result(0, "");
         output
     };
@@ -78,7 +76,6 @@ fn upgrade_to_version_5(network: &Network) -> Height {
 #[tokio::test(flavor = "multi_thread")]
 async fn groups_settle_entirely_and_once_across_the_upgrade_and_kills() {
     let mut network = Network::generate(4, |spec| spec.protocol_version = ProtocolVersion::V4);
-    (network.cluster).set_variable(UNRELEASED_VERSION_VARIABLE, "1");
     network.start_validators();
     let (load, mut tasks) = (Arc::new(Load::default()), Vec::new());
     for host_name in ["a", "b"] {
