@@ -20,6 +20,7 @@ fn main() {
         ("Outcome", "OutcomeSchema"),
         ("PublicKey", "PublicKeySchema"),
         ("Reference", "ReferenceSchema"),
+        ("RejectionReason", "RejectionReasonSchema"),
         ("Amount", "AmountSchema"),
         ("TotalAmount", "TotalAmountSchema"),
     ]

@@ -32,6 +32,9 @@ Outcome: TypeAlias = Literal[
     "payee_closed",
     "acceptance_required",
     "linked_failed",
+    "held",
+    "hold_not_open",
+    "hold_rejected",
 ]
 AccountStatus: TypeAlias = Literal["open", "closed", "acceptance_required"]
 

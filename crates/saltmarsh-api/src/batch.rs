@@ -4,8 +4,9 @@ use bytes::Bytes;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::{
     AccountId, AccountStatus, Authority, Authorization, Batch, BatchContent, BatchId, BatchKey,
-    Decode, DecodeError, Digest, Encode, ExecutedBatch, Guard, Header, Height, Operation, Outcome,
-    ParticipantId, Reference, Transfer, TransferOptions, json,
+    Cursor, Decode, DecodeError, Digest, Encode, ExecutedBatch, Guard, Header, Height, Operation,
+    Outcome, ParticipantId, Reference, RejectionReason, Resolution, Transfer, TransferOptions,
+    json,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ pub struct TransferJson {
     /// Whether it settles only together with the batch's next transfer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_linked: bool,
+    /// Whether it only reserves the amount, until the payee's owner resolves it or the deadline passes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_hold: bool,
 }
 
 impl From<Transfer> for TransferJson {
@@ -49,6 +53,7 @@ impl From<Transfer> for TransferJson {
             message_digest: transfer.options.message_digest,
             original_reference: transfer.options.original_reference,
             is_linked: transfer.options.is_linked,
+            is_hold: transfer.options.is_hold,
         }
     }
 }
@@ -60,6 +65,7 @@ impl From<TransferJson> for Transfer {
             message_digest: json.message_digest,
             original_reference: json.original_reference,
             is_linked: json.is_linked,
+            is_hold: json.is_hold,
         };
         Self {
             payer: json.payer,
@@ -68,6 +74,40 @@ impl From<TransferJson> for Transfer {
             reference: json.reference,
             options: options.into(),
         }
+    }
+}
+
+/// The answer of the payee's owner to a hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct ResolutionJson {
+    /// The cursor of the receipt with the outcome `held`.
+    pub hold_cursor: Cursor,
+    /// Exactly the hold's transfer.
+    pub transfer: TransferJson,
+    /// Without it, the resolution accepts the hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejection_reason: Option<RejectionReason>,
+}
+
+impl From<Resolution> for ResolutionJson {
+    fn from(Resolution { transfer, decision }: Resolution) -> Self {
+        Self {
+            hold_cursor: decision.hold_cursor,
+            transfer: transfer.into(),
+            rejection_reason: decision.rejection_reason,
+        }
+    }
+}
+
+impl From<ResolutionJson> for Resolution {
+    fn from(json: ResolutionJson) -> Self {
+        Self::new(
+            json.hold_cursor,
+            json.transfer.into(),
+            json.rejection_reason,
+        )
     }
 }
 
@@ -266,7 +306,7 @@ pub struct GuardJson {
     pub reference_count: u64,
 }
 
-/// A signed batch. It has either `transfers`, with an optional `guard`, or `operation`.
+/// A signed batch. It has exactly one of `transfers`, with an optional `guard`, `resolutions` and `operation`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
@@ -287,6 +327,8 @@ pub struct BatchJson {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transfers: Option<Vec<TransferJson>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolutions: Option<Vec<ResolutionJson>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operation: Option<OperationJson>,
     /// The signature of the 72 bytes `"SM1:BTCH" || network_id || SHA-256("SM1:BODY" || body)`,
     /// with the participant's key. It is empty for governance, and with `authorization`.
@@ -301,13 +343,17 @@ pub struct BatchJson {
 
 impl From<&Batch> for BatchJson {
     fn from(batch: &Batch) -> Self {
-        let (transfers, operation) = match batch.content() {
+        let (transfers, resolutions) = match batch.content() {
             BatchContent::Transfers(transfers)
             | BatchContent::GuardedTransfers { transfers, .. } => (
                 Some(transfers.iter().cloned().map(Into::into).collect()),
                 None,
             ),
-            BatchContent::Operation(operation) => (None, Some((**operation).clone().into())),
+            BatchContent::Resolutions(list) => (
+                None,
+                Some(list.to_vec().into_iter().map(Into::into).collect()),
+            ),
+            BatchContent::Operation(_) => (None, None),
         };
         Self {
             participant: batch.key().participant,
@@ -318,7 +364,8 @@ impl From<&Batch> for BatchJson {
                 reference_count: guard.reference_count,
             }),
             transfers,
-            operation,
+            resolutions,
+            operation: batch.operation().cloned().map(Into::into),
             signature: batch.signature().clone(),
         }
     }
@@ -328,8 +375,8 @@ impl TryFrom<BatchJson> for Batch {
     type Error = DecodeError;
 
     fn try_from(json: BatchJson) -> Result<Self, DecodeError> {
-        let content = match (json.transfers, json.guard, json.operation) {
-            (Some(transfers), guard, None) => {
+        let content = match (json.transfers, json.guard, json.resolutions, json.operation) {
+            (Some(transfers), guard, None, None) => {
                 let transfers = transfers.into_iter().map(Into::into).collect();
                 match guard {
                     Some(GuardJson {
@@ -345,11 +392,16 @@ impl TryFrom<BatchJson> for Batch {
                     None => BatchContent::Transfers(transfers),
                 }
             }
-            (None, None, Some(operation)) => BatchContent::Operation(Box::new(operation.into())),
+            (None, None, Some(resolutions), None) => {
+                BatchContent::Resolutions(resolutions.into_iter().map(Into::into).collect())
+            }
+            (None, None, None, Some(operation)) => {
+                BatchContent::Operation(Box::new(operation.into()))
+            }
             _ => {
                 return Err(DecodeError::invalid(
                     "batch",
-                    "expected exactly one of transfers and operation, and a guard only with transfers",
+                    "expected exactly one of transfers, resolutions and operation, and a guard only with transfers",
                 ));
             }
         };
@@ -398,7 +450,7 @@ pub struct Execution {
     pub timestamp_ms: u64,
     /// The index of the batch's first receipt in the block.
     pub first_index: u16,
-    /// One outcome per transfer, or one for an operation.
+    /// One outcome per transfer or resolution, or one for an operation.
     pub outcomes: Vec<Outcome>,
 }
 

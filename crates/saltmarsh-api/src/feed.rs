@@ -3,7 +3,7 @@
 pub use saltmarsh_types::Cursor;
 use saltmarsh_types::{
     AccountId, BatchId, Claims, Decode, DecodeError, Digest, Encode, Height, Outcome,
-    ParticipantId, Reader, Receipt, Reference, Transfer, TransferOptions, json,
+    ParticipantId, Reader, Receipt, Reference, RejectionReason, Transfer, TransferOptions, json,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,12 +23,16 @@ pub const MAX_PAGE_ENTRIES: u32 = 10_000;
 pub struct FeedQuery {
     /// The first position to return, inclusive; by default the start of the ledger.
     pub cursor: Option<Cursor>,
-    /// Matches transfers that this participant signed, and settled ones whose payer or payee it owns.
+    /// Matches transfers that this participant signed, and those whose payer or payee it owns if
+    /// their outcome is `settled`, `held` or `hold_rejected`.
     pub participant: Option<ParticipantId>,
     /// Matches transfers with this payer or payee.
     pub account: Option<AccountId>,
-    /// By default only settled transfers are returned. Only its signer and operators get a rejected one.
+    /// By default only settled transfers are returned. This adds every other outcome. Only its signer and
+    /// operators get a rejected transfer.
     pub include_rejected: Option<bool>,
+    /// Adds the outcomes `held` and `hold_rejected`, which move no funds.
+    pub include_holds: Option<bool>,
     pub limit: Option<u32>,
     /// How long to wait for a matching entry after reaching the finalized height; by default 0,
     /// and 5,000 in a stream.
@@ -46,6 +50,12 @@ impl FeedQuery {
         self.reference.or(self.original_reference)
     }
 
+    pub fn matches_outcome(&self, outcome: Outcome) -> bool {
+        outcome.is_settled()
+            || self.include_rejected == Some(true)
+            || (self.include_holds == Some(true) && outcome.is_shared())
+    }
+
     /// Whether `transfer` matches `reference` and `original_reference`.
     pub fn matches_references(&self, transfer: &Transfer) -> bool {
         (self.reference.is_none() || self.reference == transfer.reference)
@@ -54,14 +64,14 @@ impl FeedQuery {
     }
 }
 
-/// A finalized transfer.
+/// A finalized transfer or resolution. Only the outcome `settled` is a payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedEntry {
     /// The position of this entry. To resume after it, add 1 to the index.
     pub cursor: Cursor,
     pub timestamp_ms: u64,
-    /// The batch's signer.
+    /// The batch's signer. For a resolution, that is the payee's owner.
     pub participant: ParticipantId,
     pub batch_id: BatchId,
     /// The transfer's index in its batch.
@@ -84,6 +94,15 @@ pub struct FeedEntry {
     /// Whether it settles only together with the batch's next transfer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_linked: bool,
+    /// Whether it only reserves the amount, until the payee's owner resolves it or the deadline passes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_hold: bool,
+    /// Present only for a resolution, which repeats the transfer of the hold at this cursor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_cursor: Option<Cursor>,
+    /// Present only for a resolution that rejects its hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejection_reason: Option<RejectionReason>,
     pub outcome: Outcome,
 }
 
@@ -97,6 +116,7 @@ impl FeedEntry {
             reference,
             options,
         } = receipt.transfer()?;
+        let decision = receipt.decision();
         Some(Self {
             cursor,
             timestamp_ms,
@@ -111,6 +131,9 @@ impl FeedEntry {
             message_digest: options.message_digest,
             original_reference: options.original_reference,
             is_linked: options.is_linked,
+            is_hold: options.is_hold,
+            hold_cursor: decision.map(|decision| decision.hold_cursor),
+            rejection_reason: decision.and_then(|decision| decision.rejection_reason),
             outcome: receipt.outcome,
         })
     }
@@ -134,6 +157,7 @@ impl FeedEntry {
             message_digest: self.message_digest,
             original_reference: self.original_reference,
             is_linked: self.is_linked,
+            is_hold: self.is_hold,
         };
         Transfer {
             options: options.into(),

@@ -15,6 +15,9 @@ pub struct AccountResponse {
     pub owner: ParticipantId,
     #[serde(with = "json::amount")]
     pub balance: Amount,
+    /// The part of `balance` that open holds reserve. Omitted while it is 0.
+    #[serde(default, skip_serializing_if = "is_zero", with = "json::amount")]
+    pub held_amount: Amount,
     /// Omitted while it is `open`.
     #[serde(default, skip_serializing_if = "AccountStatus::is_open")]
     pub status: AccountStatus,
@@ -22,6 +25,10 @@ pub struct AccountResponse {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_frozen: bool,
     pub finalized_height: Height,
+}
+
+fn is_zero(amount: &Amount) -> bool {
+    *amount == 0
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

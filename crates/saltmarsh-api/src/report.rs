@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_types::{
-    AccountId, AccountRestrictions, BatchId, Cursor, Digest, Epoch, Height, NetworkId, Outcome,
-    ParticipantId, RangeSubject, VerifiedFinalization, VerifiedProof, VerifiedRange, json,
+    AccountId, AccountRestrictions, BatchId, Cursor, Digest, Epoch, Height, HoldResult, NetworkId,
+    Outcome, ParticipantId, RangeSubject, RejectionReason, VerifiedFinalization, VerifiedProof,
+    VerifiedRange, json,
 };
 use serde::Serialize;
 
@@ -15,6 +16,7 @@ pub struct ProofReport {
     pub valid: bool,
     pub kind: &'static str,
     pub settled_count: usize,
+    /// The other receipts, holds included.
     pub rejected_count: usize,
     pub network_id: NetworkId,
     pub epoch: Epoch,
@@ -44,6 +46,32 @@ pub struct RangeReport {
     /// In minor units, like `closing_balance`.
     pub opening_balance: Option<String>,
     pub closing_balance: Option<String>,
+    /// One per receipt with the outcome `held`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<HoldReport>,
+}
+
+/// The state of a hold at the end of a range.
+#[derive(Debug, Serialize)]
+pub struct HoldReport {
+    pub hold_cursor: Cursor,
+    /// `open`, `accepted`, `rejected` or `expired`.
+    pub result: &'static str,
+}
+
+impl From<(Cursor, HoldResult)> for HoldReport {
+    fn from((hold_cursor, result): (Cursor, HoldResult)) -> Self {
+        let result = match result {
+            HoldResult::Open => "open",
+            HoldResult::Accepted { .. } => "accepted",
+            HoldResult::Rejected { .. } => "rejected",
+            HoldResult::Expired => "expired",
+        };
+        Self {
+            hold_cursor,
+            result,
+        }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -64,6 +92,12 @@ pub struct ReceiptReport {
     pub batch_digest: Option<Digest>,
     pub index: u16,
     pub transfer: Option<TransferJson>,
+    /// Present only for a resolution, which repeats the transfer of the hold at this cursor.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold_cursor: Option<Cursor>,
+    /// Present only for a resolution that rejects its hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rejection_reason: Option<RejectionReason>,
     /// Present only if the proof contains the operation's whole batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub operation: Option<OperationJson>,
@@ -102,6 +136,7 @@ impl ProofReport {
                 to_time_ms: range.find_end_time_ms(),
                 opening_balance: balances.map(|known| known.opening_balance.to_string()),
                 closing_balance: balances.map(|known| known.closing_balance.to_string()),
+                holds: Vec::from_iter(range.list_hold_results().into_iter().map(Into::into)),
             }),
             ..Self::combine_proofs(range.finalization(), range.pages())
         }
@@ -163,6 +198,7 @@ fn list_receipts(proof: &VerifiedProof) -> Vec<ReceiptReport> {
         .list_receipts()
         .map(|verified| {
             let receipt = verified.receipt();
+            let decision = receipt.decision();
             ReceiptReport {
                 outcome: receipt.outcome,
                 height: verified.block().height(),
@@ -172,6 +208,8 @@ fn list_receipts(proof: &VerifiedProof) -> Vec<ReceiptReport> {
                 batch_digest: receipt.batch_digest(),
                 index: receipt.index,
                 transfer: receipt.transfer().map(Into::into),
+                hold_cursor: decision.map(|decision| decision.hold_cursor),
+                rejection_reason: decision.and_then(|decision| decision.rejection_reason),
                 operation: receipt
                     .batch_digest()
                     .and_then(|digest| operations.remove(&digest)),

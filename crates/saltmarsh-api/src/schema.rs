@@ -69,6 +69,11 @@ define_schemas! {
         "Any 16 bytes that the payee sees, such as a UETR.",
         "eb6305c9-1f7f-49de-aed0-16487c27b42d",
     );
+    RejectionReasonSchema = build_string(
+        "Why the payee's owner rejects a hold, such as an ISO 20022 code.",
+        "^[A-Z0-9]{4}$",
+        "AC04",
+    );
     CursorSchema = build_string(
         "`HEIGHT:INDEX`, the position of a receipt in the ledger.",
         "^[0-9]+:[0-9]+$",
@@ -97,7 +102,8 @@ define_schemas! {
     });
     OutcomeSchema = json!({
         "type": "string",
-        "description": "Only `settled` takes effect. Every other outcome is a final rejection.",
+        "description": "Only `settled` moves funds. `held` reserves them, and `hold_rejected` releases them. \
+            Every other outcome is a final rejection.",
         "enum": saltmarsh_types::Outcome::ALL.as_slice(),
     });
 }

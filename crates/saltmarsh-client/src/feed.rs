@@ -179,6 +179,7 @@ impl Feed {
             participant: options.participant,
             account: options.account,
             include_rejected: options.include_rejected.then_some(true),
+            include_holds: None,
             limit: Some(MAX_PAGE_ENTRIES),
             reference: options.reference,
             original_reference: options.original_reference,

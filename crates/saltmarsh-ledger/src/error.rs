@@ -41,6 +41,13 @@ pub enum BatchError {
     },
     #[error("the batch needs protocol_version {0}, which the network has not reached")]
     ProtocolTooOld(ProtocolVersion),
+    #[error(
+        "a hold has deadline_ms {deadline_ms}; the limit is {max_deadline_ms}, which is batch_ttl_ms after the batch ID's time"
+    )]
+    HoldTooLong {
+        deadline_ms: u64,
+        max_deadline_ms: u64,
+    },
     #[error("the operation opens accounts beyond max_accounts {0}")]
     TooManyAccounts(u64),
     #[error("the offline key of participant {0} can sign only that participant's suspension")]

@@ -209,6 +209,10 @@ impl EntryState for ExecutedState<'_> {
         Some((self.owners[slot], value))
     }
 
+    fn find_owners(&mut self, transfer_index: usize) -> Option<[ParticipantId; 2]> {
+        Some(self.transfer_slots[transfer_index].map(|slot| self.owners[usize::from(slot)]))
+    }
+
     #[inline]
     fn find_feed_start(&mut self, participant: ParticipantId) -> Option<&mut Start> {
         self.starts.get_mut(get_feed_index(participant))

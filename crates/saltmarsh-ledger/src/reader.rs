@@ -24,6 +24,8 @@ use crate::{
 pub struct AccountState {
     pub owner: ParticipantId,
     pub balance: u64,
+    /// The part of `balance` that open holds reserve.
+    pub held_amount: u64,
     /// The cursor after its latest settled receipt, since protocol version 5.
     pub start: Option<Cursor>,
     pub restrictions: AccountRestrictions,
@@ -73,6 +75,7 @@ impl FinalizedState {
         Some(AccountState {
             owner: self.get_owner(account)?,
             balance: value.balance,
+            held_amount: self.state.holds.get_held_amount(account),
             start: self
                 .state
                 .feeds

@@ -11,6 +11,7 @@ use saltmarsh_types::{
 
 use crate::deduplication::DeduplicationWindow;
 use crate::feeds::Feeds;
+use crate::holds::HoldTable;
 use crate::references::ReferenceLogs;
 use crate::registry::Registry;
 
@@ -54,6 +55,8 @@ pub(crate) struct BlockState {
     pub reference_logs: ReferenceLogs,
     /// Present from the first block of protocol version 5.
     pub feeds: Option<Feeds>,
+    /// Empty before protocol version 5.
+    pub holds: HoldTable,
     /// The key of the account salts. Proofs and headers must not reveal it.
     pub salt_seed: Digest,
     /// Those of the latest validated blocks of this chain, newest first, each with its block's digest.

@@ -1,9 +1,11 @@
-//! Executes transfers and linked groups. `docs/ledger.md` lists their rejections in order.
+//! Executes transfers, linked groups, holds and resolutions. `docs/ledger.md` lists their rejections in order.
 
 use saltmarsh_types::{
-    AccountId, AccountStatus, Batch, Outcome, ParticipantId, Transfer, split_linked_groups,
+    AccountId, AccountStatus, Batch, Cursor, Decision, Outcome, ParticipantId, Transfer,
+    split_linked_groups,
 };
 
+use crate::holds::HoldTable;
 use crate::registry::{OwnedRange, Registry, skip_ranges_below};
 use crate::restrictions::RestrictionTable;
 use crate::state::{BlockState, Supply};
@@ -14,13 +16,16 @@ pub(crate) struct Executor<'a> {
     pub working_set: WorkingSet,
     pub registry: Registry,
     pub supply: Supply,
+    pub holds: HoldTable,
     /// Its suspensions apply to the whole block.
     parent_registry: &'a Registry,
     timestamp_ms: u64,
-    /// The payees that the suspension of their owner blocks, in ascending order.
+    /// The accounts that the suspension of their owner blocks, in ascending order.
     blocked_ranges: Vec<OwnedRange>,
     /// Whether [`Self::check_restrictions`] can reject a transfer of the current batch.
     has_restrictions: bool,
+    /// Whether an account that the current batch debits can have an open hold.
+    has_holds: bool,
     /// The previous payer's range. An account's owner never changes.
     cached_range: Option<OwnedRange>,
 }
@@ -33,7 +38,11 @@ impl<'a> Executor<'a> {
             registry.restrictions.get_or_insert_default();
             blocked_ranges = registry.list_suspended_ranges();
         }
+        let mut holds = parent.holds.clone();
+        holds.expire_holds(timestamp_ms);
         Self {
+            holds,
+            has_holds: false,
             working_set,
             supply: parent.supply,
             parent_registry: &parent.registry,
@@ -45,11 +54,12 @@ impl<'a> Executor<'a> {
         }
     }
 
-    /// Executes the transfers of `batch`, whose accounts have `slots`. Each of `outcomes` is a guard
-    /// rejection, which stays, or `Settled`, which a rejection replaces.
+    /// Executes the transfers of `batch`, whose receipts start at `first_cursor` and whose accounts have
+    /// `slots`. Each of `outcomes` is a guard rejection, which stays, or `Settled`, which execution can replace.
     pub fn execute_transfers(
         &mut self,
         batch: &Batch,
+        first_cursor: Cursor,
         slots: &[[Slot; 2]],
         outcomes: &mut [Outcome],
     ) {
@@ -60,6 +70,8 @@ impl<'a> Executor<'a> {
         let table = self.registry.restrictions.as_ref();
         self.has_restrictions =
             !self.blocked_ranges.is_empty() || !table.is_none_or(RestrictionTable::is_empty);
+        self.has_holds = !self.holds.is_empty()
+            && (signer == ParticipantId::AUTHORITY || self.holds.count_holds(signer) > 0);
         if !batch.has_transfer_options() {
             for ((transfer, &slots), outcome) in transfers.iter().zip(slots).zip(outcomes) {
                 if outcome.is_settled()
@@ -74,13 +86,91 @@ impl<'a> Executor<'a> {
         for group in split_linked_groups(transfers) {
             let indexes = start..start + group.len();
             start = indexes.end;
-            self.execute_group(
-                signer,
-                group,
-                &slots[indexes.clone()],
-                &mut outcomes[indexes],
-            );
+            let cursor = Cursor {
+                index: first_cursor.index + indexes.start as u16,
+                ..first_cursor
+            };
+            match (group, &slots[indexes.clone()], &mut outcomes[indexes]) {
+                ([hold], &[[payer_slot, _]], [outcome @ Outcome::Settled])
+                    if hold.options.is_hold =>
+                {
+                    let result = self.open_hold(signer, cursor, hold, payer_slot);
+                    *outcome = result.err().unwrap_or(Outcome::Held);
+                }
+                (_, slots, outcomes) => self.execute_group(signer, group, slots, outcomes),
+            }
         }
+    }
+
+    fn open_hold(
+        &mut self,
+        signer: ParticipantId,
+        cursor: Cursor,
+        transfer: &Transfer,
+        payer_slot: Slot,
+    ) -> Result<(), Outcome> {
+        self.check_payment(signer, transfer)?;
+        self.compute_debited_balance(transfer, payer_slot)?;
+        if !self.holds.has_capacity(signer) {
+            return Err(Outcome::Overflow);
+        }
+        self.holds.open_hold(cursor, signer, transfer);
+        self.has_holds = true;
+        Ok(())
+    }
+
+    /// Executes the resolutions of `batch`, whose accounts have `slots`, and appends their outcomes.
+    pub fn execute_resolutions(
+        &mut self,
+        batch: &Batch,
+        slots: &[[Slot; 2]],
+        outcomes: &mut Vec<Outcome>,
+    ) {
+        let signer = batch.key().participant;
+        let resolutions = batch.transfers().iter().zip(batch.content().decisions());
+        outcomes.extend(
+            resolutions
+                .zip(slots)
+                .map(|((transfer, decision), &slots)| {
+                    self.execute_resolution(signer, transfer, decision, slots)
+                        .unwrap_or_else(|rejection| rejection)
+                }),
+        );
+    }
+
+    /// Returns the outcome that closes the hold, or else the rejection that leaves it unchanged.
+    fn execute_resolution(
+        &mut self,
+        signer: ParticipantId,
+        transfer: &Transfer,
+        decision: &Decision,
+        [payer_slot, payee_slot]: [Slot; 2],
+    ) -> Result<Outcome, Outcome> {
+        if self.parent_registry.is_suspended(signer) {
+            return Err(Outcome::ParticipantSuspended);
+        }
+        if self.find_owner(transfer.payee) != Ok(signer) {
+            return Err(Outcome::NotAuthorized);
+        }
+        if !self.holds.is_open(decision.hold_cursor, transfer) {
+            return Err(Outcome::HoldNotOpen);
+        }
+        let is_accepted = decision.rejection_reason.is_none();
+        if is_accepted && transfer.payer != transfer.payee {
+            if self.is_owner_suspended(transfer.payer) {
+                return Err(Outcome::PayerBlocked);
+            }
+            self.check_restrictions(signer, transfer)?;
+            self.credit_account(payee_slot, transfer.amount)?;
+            let balance = self.working_set.get_balance_mut(payer_slot);
+            *balance = (balance.checked_sub(transfer.amount))
+                .expect("an account's holds never exceed its balance");
+        }
+        self.holds.close_hold(decision.hold_cursor, transfer);
+        Ok(match is_accepted {
+            true => Outcome::Settled,
+            false => Outcome::HoldRejected,
+        })
     }
 
     /// Settles all transfers of `group`, or changes nothing.
@@ -124,10 +214,20 @@ impl<'a> Executor<'a> {
         if signer == ParticipantId::AUTHORITY && payee == AccountId::ISSUANCE {
             self.check_account_exists(payer)?;
             self.check_deadline(transfer)?;
-            self.debit_account(payer_slot, amount)?;
+            self.debit_account(transfer, payer_slot)?;
             self.supply.redeemed += u128::from(amount);
             return Ok(());
         }
+        self.check_payment(signer, transfer)?;
+        self.debit_account(transfer, payer_slot)?;
+        self.credit_account(payee_slot, amount)
+            .inspect_err(|_| *self.working_set.get_balance_mut(payer_slot) += amount)
+    }
+
+    /// Applies the rules that precede `insufficient_funds`, for anything but an issuance or a redemption.
+    #[inline(always)]
+    fn check_payment(&mut self, signer: ParticipantId, transfer: &Transfer) -> Result<(), Outcome> {
+        let (payer, payee) = (transfer.payer, transfer.payee);
         if payer == AccountId::ISSUANCE || self.find_owner(payer)? != signer {
             return Err(Outcome::PayerNotOwned);
         }
@@ -137,11 +237,9 @@ impl<'a> Executor<'a> {
         self.check_account_exists(payee)?;
         self.check_deadline(transfer)?;
         if self.has_restrictions && payer != payee {
-            self.check_restrictions(signer, payer, payee)?;
+            self.check_restrictions(signer, transfer)?;
         }
-        self.debit_account(payer_slot, amount)?;
-        self.credit_account(payee_slot, amount)
-            .inspect_err(|_| *self.working_set.get_balance_mut(payer_slot) += amount)
+        Ok(())
     }
 
     /// Undoes `transfer`, which is the latest one that settled.
@@ -165,25 +263,32 @@ impl<'a> Executor<'a> {
         }
     }
 
-    /// `signer` owns `payer` and is not suspended, and `payee` exists.
+    #[inline]
+    fn is_owner_suspended(&self, account: AccountId) -> bool {
+        let blocked_range = skip_ranges_below(&self.blocked_ranges, account).first();
+        blocked_range.is_some_and(|range| range.contains(account))
+    }
+
+    /// Both accounts exist, and the payer's owner is not suspended.
     fn check_restrictions(
         &self,
         signer: ParticipantId,
-        payer: AccountId,
-        payee: AccountId,
+        transfer: &Transfer,
     ) -> Result<(), Outcome> {
+        let (payer, payee) = (transfer.payer, transfer.payee);
         if self.registry.get_restrictions(payer).is_frozen {
             return Err(Outcome::PayerBlocked);
         }
         let restrictions = self.registry.get_restrictions(payee);
         let find_payee_owner = || Some(self.registry.ownership.find_range(payee)?.owner);
-        let blocked_range = skip_ranges_below(&self.blocked_ranges, payee).first();
-        if restrictions.is_frozen || blocked_range.is_some_and(|range| range.contains(payee)) {
+        if restrictions.is_frozen || self.is_owner_suspended(payee) {
             return Err(Outcome::PayeeBlocked);
         }
         match restrictions.status {
             AccountStatus::Closed => Err(Outcome::PayeeClosed),
-            AccountStatus::AcceptanceRequired if find_payee_owner() != Some(signer) => {
+            AccountStatus::AcceptanceRequired
+                if !transfer.options.is_hold && find_payee_owner() != Some(signer) =>
+            {
                 Err(Outcome::AcceptanceRequired)
             }
             AccountStatus::Open | AccountStatus::AcceptanceRequired => Ok(()),
@@ -209,12 +314,18 @@ impl<'a> Executor<'a> {
         Ok(self.cached_range.ok_or(Outcome::UnknownAccount)?.owner)
     }
 
+    /// Returns the payer's balance without the amount of `transfer`, if that still covers its open holds.
     #[inline]
-    fn debit_account(&mut self, slot: Slot, amount: u64) -> Result<(), Outcome> {
+    fn compute_debited_balance(&mut self, transfer: &Transfer, slot: Slot) -> Result<u64, Outcome> {
         let balance = self.working_set.get_balance_mut(slot);
-        *balance = balance
-            .checked_sub(amount)
-            .ok_or(Outcome::InsufficientFunds)?;
+        (balance.checked_sub(transfer.amount))
+            .filter(|&rest| !self.has_holds || rest >= self.holds.get_held_amount(transfer.payer))
+            .ok_or(Outcome::InsufficientFunds)
+    }
+
+    #[inline]
+    fn debit_account(&mut self, transfer: &Transfer, slot: Slot) -> Result<(), Outcome> {
+        *self.working_set.get_balance_mut(slot) = self.compute_debited_balance(transfer, slot)?;
         Ok(())
     }
 

@@ -50,7 +50,10 @@ impl Transfer {
             | Outcome::PayeeBlocked
             | Outcome::PayeeClosed
             | Outcome::AcceptanceRequired
-            | Outcome::LinkedFailed => 0,
+            | Outcome::LinkedFailed
+            | Outcome::Held
+            | Outcome::HoldNotOpen
+            | Outcome::HoldRejected => 0,
         };
         [
             BalanceChange {
@@ -77,6 +80,7 @@ pub fn list_balance_changes<'a>(
         BatchContent::Transfers(transfers) | BatchContent::GuardedTransfers { transfers, .. } => {
             transfers.as_slice()
         }
+        BatchContent::Resolutions(resolutions) => resolutions.transfers(),
         BatchContent::Operation(operation) => match **operation {
             Operation::RegisterParticipant { .. }
             | Operation::RotateParticipantKey { .. }

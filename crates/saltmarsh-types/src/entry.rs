@@ -124,13 +124,16 @@ pub trait EntryState {
         side: usize,
     ) -> Option<(ParticipantId, &mut AccountValue)>;
 
+    /// Returns the owners of the payer and the payee of the block's transfer `transfer_index`.
+    fn find_owners(&mut self, transfer_index: usize) -> Option<[ParticipantId; 2]>;
+
     fn find_feed_start(&mut self, participant: ParticipantId) -> Option<&mut Start>;
 }
 
 /// Returns the entries of the block at `height`, and advances `state` from before to after it.
 ///
-/// A settled transfer has entries for the owners of its payer and payee. Any other receipt has one
-/// for its signer's feed.
+/// A transfer with a [shared](Outcome::is_shared) outcome has entries for the owners of its payer and
+/// payee. Any other receipt has one for its signer's feed.
 pub fn derive_entries(
     height: Height,
     batches: &[Batch],
@@ -145,11 +148,12 @@ pub fn derive_entries(
         for index in 0..batch.receipt_count() {
             next_start.0 = next_start.0.checked_add(1)?;
             let (transfer, outcome) = (batch.transfers().get(index), outcomes.next()?);
-            entries.extend(match transfer.filter(|_| outcome.is_settled()) {
-                Some(transfer) => {
+            entries.extend(match transfer.filter(|_| outcome.is_shared()) {
+                Some(transfer) if outcome.is_settled() => {
                     let accounts = [transfer.payer, transfer.payee];
                     record_settlement(state, accounts, transfer.amount, transfer_index, next_start)?
                 }
+                Some(_) => record_hold_change(state, transfer_index, next_start)?,
                 None => {
                     let start = state.find_feed_start(signer_feed)?;
                     let entry = Entry {
@@ -162,6 +166,22 @@ pub fn derive_entries(
             });
             transfer_index += usize::from(transfer.is_some());
         }
+    }
+    Some(entries)
+}
+
+/// Returns the entries of a receipt that opens or rejects a hold, and advances both feeds.
+fn record_hold_change(
+    state: &mut impl EntryState,
+    transfer_index: usize,
+    next_start: Start,
+) -> Option<[Entry; 2]> {
+    let mut entries = [Entry::BLANK; 2];
+    for (entry, owner) in entries.iter_mut().zip(state.find_owners(transfer_index)?) {
+        (entry.participant, entry.feed_start) = (owner, *state.find_feed_start(owner)?);
+    }
+    for entry in entries {
+        *state.find_feed_start(entry.participant)? = next_start;
     }
     Some(entries)
 }

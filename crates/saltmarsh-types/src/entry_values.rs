@@ -2,6 +2,7 @@
 //!
 //! That is the salt key, and the state before the block of each feed and account that has an entry, in
 //! the order of their first entries. A start is stored as its distance from the block's first cursor.
+//! If receipts open or reject holds, a third table has the owners of their payers and payees.
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
 
@@ -17,8 +18,8 @@ use crate::{
 
 const FIELD: &str = "entry_values";
 /// The salt key, and each table's row count and widths.
-const MAX_FIXED_BYTES: usize = 32 + (3 + 2) + (3 + 3);
-/// Two rows of each table.
+const MAX_FIXED_BYTES: usize = 32 + (3 + 2) + (3 + 3) + (3 + 2);
+/// Two rows of feeds and two of accounts. A row of owners is smaller, and excludes the latter.
 const MAX_RECEIPT_BYTES: usize = 2 * (4 + 8) + 2 * (4 + 8 + 8);
 
 /// Appends a table whose columns each have the fewest bytes, at least 1, that hold all their values.
@@ -73,9 +74,15 @@ impl EntryValues {
             return Self::default();
         }
         let block_start = Start::from_height(height).0;
-        let mut feeds = Vec::new();
+        let (mut feeds, mut owners) = (Vec::new(), Vec::new());
         let (mut accounts, mut account_count) = (vec![[0; 3]; entries.len()], 0);
         for &[first, second] in entries.as_chunks().0 {
+            if first.account == AccountId::ISSUANCE
+                && second.account == AccountId::ISSUANCE
+                && second.participant != Entry::BLANK.participant
+            {
+                owners.push([first, second].map(|entry| u64::from(entry.participant.0)));
+            }
             for (entry, other) in [(first, Entry::BLANK), (second, first)] {
                 let participant = u64::from(entry.participant.0);
                 if entry.feed_start.0 <= block_start
@@ -97,6 +104,9 @@ impl EntryValues {
         let mut output = salt_key.to_bytes();
         write_table(&mut output, &feeds);
         write_table(&mut output, &accounts[..account_count]);
+        if !owners.is_empty() {
+            write_table(&mut output, &owners);
+        }
         Self(output.into())
     }
 
@@ -125,6 +135,7 @@ struct StoredState {
     block_start: Start,
     feed_rows: std::vec::IntoIter<[u64; 2]>,
     account_rows: std::vec::IntoIter<[u64; 3]>,
+    owner_rows: std::vec::IntoIter<[u64; 2]>,
     feed_starts: HashMap<ParticipantId, Start>,
     accounts: HashMap<AccountId, (ParticipantId, AccountValue)>,
 }
@@ -148,6 +159,11 @@ impl EntryState for StoredState {
         Some((*owner, value))
     }
 
+    fn find_owners(&mut self, _: usize) -> Option<[ParticipantId; 2]> {
+        let [payer_owner, payee_owner] = self.owner_rows.next()?.map(u32::try_from);
+        Some([payer_owner.ok()?, payee_owner.ok()?].map(ParticipantId))
+    }
+
     fn find_feed_start(&mut self, participant: ParticipantId) -> Option<&mut Start> {
         Some(match self.feed_starts.entry(participant) {
             Occupied(entry) => entry.into_mut(),
@@ -169,7 +185,12 @@ impl ExecutedBlock {
             let mut reader = Reader::new(self.entry_values.0.clone());
             salt_key = reader.read()?;
             let (feed_rows, account_rows) = (read_table(&mut reader)?, read_table(&mut reader)?);
+            let owner_rows = match reader.remaining() {
+                0 => Vec::new(),
+                _ => read_table(&mut reader)?,
+            };
             let mut state = StoredState {
+                owner_rows: owner_rows.into_iter(),
                 block_start: Start::from_height(height),
                 feed_starts: HashMap::with_capacity(feed_rows.len()),
                 accounts: HashMap::with_capacity(account_rows.len()),

@@ -6,15 +6,18 @@
 use saltmarsh_crypto::{Digest, SALT_BYTES, Salt, generate_salts, merkle};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, BatchKey, Decode, DecodeError, Encode, Reader, Transfer, impl_struct_codec};
+use crate::{
+    Batch, BatchContent, BatchKey, Decision, Decode, DecodeError, Encode, Reader, Resolution,
+    Transfer, impl_struct_codec,
+};
 
 /// Largest encoded receipt before protocol version 5, in bytes.
 pub const MAX_RECEIPT_BYTES: usize = 62;
 /// The most that a transfer's options add to its receipt, in bytes.
 pub const MAX_TRANSFER_OPTIONS_BYTES: usize = 8 + 32 + 16;
 
-/// The final result of one transfer or operation. Every value but `Settled` is a rejection, which
-/// changes nothing.
+/// The final result of one transfer, resolution or operation. Only `Settled` moves funds. `Held` opens a
+/// hold and `HoldRejected` closes one. Every other value is a rejection, which changes nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
@@ -24,9 +27,9 @@ pub enum Outcome {
     PayerNotOwned = 1,
     UnknownAccount = 2,
     InsufficientFunds = 3,
-    /// The payee's balance, or the number of accounts or participants, would exceed its maximum.
+    /// The payee's balance, or the number of accounts, participants or holds, would exceed its maximum.
     Overflow = 4,
-    /// The batch's signer may not perform this operation or redemption.
+    /// The batch's signer may not perform this operation, redemption or resolution.
     NotAuthorized = 5,
     UnknownParticipant = 6,
     /// The participant or account number to create is not the next unused one.
@@ -45,7 +48,7 @@ pub enum Outcome {
     SuspensionMismatch = 13,
     /// The block's timestamp exceeds the transfer's `deadline_ms`.
     DeadlinePassed = 14,
-    /// The payer is frozen.
+    /// The payer is frozen, or its owner is suspended.
     PayerBlocked = 15,
     /// The payee is frozen, or its owner is suspended.
     PayeeBlocked = 16,
@@ -55,12 +58,17 @@ pub enum Outcome {
     AcceptanceRequired = 18,
     /// Another transfer of the linked group was rejected.
     LinkedFailed = 19,
-    // 20 to 22 are reserved for holds: `held`, `hold_not_open` and `hold_rejected`.
+    /// The amount is reserved, and not paid. The receipt's cursor identifies the hold.
+    Held = 20,
+    /// No open hold has the resolution's cursor and transfer. It may have settled earlier.
+    HoldNotOpen = 21,
+    /// The resolution closed the hold without paying it.
+    HoldRejected = 22,
 }
 
 impl Outcome {
     /// Every outcome, indexed by its code.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 23] = [
         Self::Settled,
         Self::PayerNotOwned,
         Self::UnknownAccount,
@@ -81,10 +89,20 @@ impl Outcome {
         Self::PayeeClosed,
         Self::AcceptanceRequired,
         Self::LinkedFailed,
+        Self::Held,
+        Self::HoldNotOpen,
+        Self::HoldRejected,
     ];
 
     pub fn is_settled(self) -> bool {
         self == Self::Settled
+    }
+
+    /// Whether a transfer with this outcome belongs to the owners of both of its accounts. Otherwise only
+    /// its signer may see it.
+    #[inline]
+    pub fn is_shared(self) -> bool {
+        matches!(self, Self::Settled | Self::Held | Self::HoldRejected)
     }
 
     /// Whether the transfer was rejected before it could enter its signer's reference log.
@@ -124,6 +142,7 @@ impl Decode for Outcome {
 pub enum ReceiptSubject {
     Operation { batch_digest: Digest },
     Transfer(Transfer),
+    Resolution(Box<Resolution>),
 }
 
 impl Encode for ReceiptSubject {
@@ -138,6 +157,10 @@ impl Encode for ReceiptSubject {
                 output.push(1);
                 transfer.encode(output);
             }
+            Self::Resolution(resolution) => {
+                output.push(2);
+                resolution.encode(output);
+            }
         }
     }
 }
@@ -149,12 +172,13 @@ impl Decode for ReceiptSubject {
                 batch_digest: reader.read()?,
             }),
             1 => Ok(Self::Transfer(reader.read()?)),
+            2 => Ok(Self::Resolution(Box::new(reader.read()?))),
             kind => Err(DecodeError::unsupported("receipt subject kind", kind)),
         }
     }
 }
 
-/// The record of one executed transfer or operation.
+/// The record of one executed transfer, resolution or operation.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Receipt {
     pub batch_key: BatchKey,
@@ -174,9 +198,18 @@ impl Receipt {
             batch_key: batch.key(),
             index: index as u16,
             is_last: index + 1 == batch.receipt_count(),
-            subject: match batch.transfers().get(index) {
-                Some(transfer) => ReceiptSubject::Transfer(transfer.clone()),
-                None => ReceiptSubject::Operation {
+            subject: match batch.content() {
+                BatchContent::Transfers(transfers)
+                | BatchContent::GuardedTransfers { transfers, .. } => {
+                    ReceiptSubject::Transfer(transfers[index].clone())
+                }
+                BatchContent::Resolutions(list) => {
+                    ReceiptSubject::Resolution(Box::new(Resolution {
+                        transfer: list.transfers()[index].clone(),
+                        decision: list.decisions()[index],
+                    }))
+                }
+                BatchContent::Operation(_) => ReceiptSubject::Operation {
                     batch_digest: batch.digest(),
                 },
             },
@@ -184,18 +217,27 @@ impl Receipt {
         }
     }
 
-    /// `None` for an operation.
+    /// `None` for an operation. A resolution has the transfer of its hold, which its signer does not pay.
     pub fn transfer(&self) -> Option<Transfer> {
         match &self.subject {
             ReceiptSubject::Transfer(transfer) => Some(transfer.clone()),
+            ReceiptSubject::Resolution(resolution) => Some(resolution.transfer.clone()),
             ReceiptSubject::Operation { .. } => None,
         }
     }
 
-    /// `None` for a transfer.
+    /// `None` unless it is the receipt of a resolution.
+    pub fn decision(&self) -> Option<Decision> {
+        match &self.subject {
+            ReceiptSubject::Resolution(resolution) => Some(resolution.decision),
+            _ => None,
+        }
+    }
+
+    /// `None` unless it is the receipt of an operation.
     pub fn batch_digest(&self) -> Option<Digest> {
         match self.subject {
-            ReceiptSubject::Transfer(_) => None,
+            ReceiptSubject::Transfer(_) | ReceiptSubject::Resolution(_) => None,
             ReceiptSubject::Operation { batch_digest } => Some(batch_digest),
         }
     }

@@ -17,8 +17,8 @@ const DEADLINE_FLAG: u8 = 1 << 1;
 const MESSAGE_DIGEST_FLAG: u8 = 1 << 2;
 const ORIGINAL_REFERENCE_FLAG: u8 = 1 << 3;
 const LINKED_FLAG: u8 = 1 << 4;
-/// Bit 5 is reserved for holds.
-const MAX_FLAGS: u8 = (1 << 5) - 1;
+const HOLD_FLAG: u8 = 1 << 5;
+const MAX_FLAGS: u8 = (1 << 6) - 1;
 
 /// An instruction to move `amount` minor units from `payer` to `payee`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -101,6 +101,8 @@ pub struct TransferOptions {
     pub original_reference: Option<Reference>,
     /// Joins the batch's next transfer in a linked group, which settles entirely or not at all.
     pub is_linked: bool,
+    /// Only reserves the amount, until a [`Resolution`](crate::Resolution) or the deadline.
+    pub is_hold: bool,
 }
 
 impl TransferOptions {
@@ -109,6 +111,7 @@ impl TransferOptions {
         message_digest: None,
         original_reference: None,
         is_linked: false,
+        is_hold: false,
     };
 
     fn compute_flags(&self) -> u8 {
@@ -116,6 +119,7 @@ impl TransferOptions {
             | (u8::from(self.message_digest.is_some()) * MESSAGE_DIGEST_FLAG)
             | (u8::from(self.original_reference.is_some()) * ORIGINAL_REFERENCE_FLAG)
             | (u8::from(self.is_linked) * LINKED_FLAG)
+            | (u8::from(self.is_hold) * HOLD_FLAG)
     }
 
     fn encode_fields(&self, output: &mut Vec<u8>) {
@@ -133,6 +137,7 @@ impl TransferOptions {
             message_digest: read_field(reader, flags & MESSAGE_DIGEST_FLAG)?,
             original_reference: read_field(reader, flags & ORIGINAL_REFERENCE_FLAG)?,
             is_linked: flags & LINKED_FLAG != 0,
+            is_hold: flags & HOLD_FLAG != 0,
         })
     }
 }

@@ -73,7 +73,10 @@ fn rejects_ambiguous_amounts_and_malformed_batches() {
             json!([{ "payer": 0, "payee": 1, "amount": "1", "memo": "" }]),
             "unknown field `memo`",
         ),
-        (Value::Null, "exactly one of transfers and operation"),
+        (
+            Value::Null,
+            "exactly one of transfers, resolutions and operation",
+        ),
     ] {
         let message = parse_batch(json!({ "participant": 0, "batch_id": build_batch_id(1, 1), "transfers": transfers, "signature": "" })).unwrap_err();
         assert!(message.contains(expected), "{message}");
@@ -105,6 +108,9 @@ fn treats_an_error_code_of_a_later_version_as_retryable() {
 fn statement_csv_has_opening_and_closing_rows() {
     let (account, batch_id) = (AccountId(1), build_batch_id(1, 1));
     let transfer = FeedEntry {
+        is_hold: false,
+        hold_cursor: None,
+        rejection_reason: None,
         deadline_ms: None,
         message_digest: None,
         original_reference: None,

@@ -127,13 +127,14 @@ fn encode_account_chunks<T>(
         .unzip()
 }
 
-/// Encodes the registry, the feeds' starts, the deduplication window and the reference logs. It omits trailing
-/// sections that are empty, which keeps the state roots of protocol versions 1 and 2.
+/// Encodes the registry, the feeds' starts, the open holds, the deduplication window and the reference
+/// logs. It omits trailing sections that are empty, which keeps the state roots of protocol versions 1 and 2.
 fn encode_metadata_chunks(state: &BlockState) -> Vec<Bytes> {
     let mut output = state.registry.authority.authority().to_bytes();
     write_list(&mut output, &state.registry.participants);
     if let Some(feeds) = &state.feeds {
         feeds.encode_starts(&mut output);
+        state.holds.encode(&mut output);
     }
     state.window.encode(state.header.height, &mut output);
     let has_extension = state.registry.has_extension();

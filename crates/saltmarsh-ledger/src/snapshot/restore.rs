@@ -8,6 +8,7 @@ use saltmarsh_types::{DecodeError, Genesis, MAX_PARTICIPANTS, Reader};
 use super::manifest::Metadata;
 use crate::deduplication::DeduplicationWindow;
 use crate::feeds::Feeds;
+use crate::holds::HoldTable;
 use crate::references::ReferenceLogs;
 use crate::registry::{Ownership, Registry};
 use crate::restrictions::RestrictionTable;
@@ -86,6 +87,10 @@ fn decode_state(
     let mut feeds = first_start
         .map(|first_start| Feeds::decode(first_start, participant_count, &mut reader))
         .transpose()?;
+    let holds = match feeds {
+        Some(_) => HoldTable::decode(&mut reader, &registry.ownership)?,
+        None => HoldTable::default(),
+    };
     let window = DeduplicationWindow::decode(header.height, &mut reader)?;
     let reference_logs = ReferenceLogs::decode(&mut reader, validator_set.rules())?;
     if reader.remaining() > 0 {
@@ -116,6 +121,7 @@ fn decode_state(
         salt_seed,
         reference_logs,
         feeds,
+        holds,
         receipts_trees: Vec::new(),
         window,
         latest_checkpoint,

@@ -9,12 +9,13 @@ use rand_chacha::ChaCha8Rng;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_crypto::{Scheme, generate_salts};
 use saltmarsh_ledger::{Checkpoint, FinalizedState, InvalidBlock};
-use saltmarsh_types::testing::{TestConfig, build_transfer, certify_header};
+use saltmarsh_types::testing::{TestConfig, build_hold, build_transfer, certify_header};
 use saltmarsh_types::{
     AccountId, Batch, BatchContent, ClaimsBuilder, Cursor, Decode, Digest, Encode, Entry,
-    EntryClaims, ExecutedBlock, HeadClaim, Height, Operation, Outcome, ParticipantId, ProofError,
-    ProtocolVersion, RangePage, RangeProof, RangeSubject, Receipt, TransferOptions, TrustAnchor,
-    VerifiedRange, get_max_proof_bytes, hash_history_leaf, list_receipts,
+    EntryClaims, ExecutedBlock, HeadClaim, Height, HoldResult, Operation, Outcome, ParticipantId,
+    ProofError, ProtocolVersion, RangePage, RangeProof, RangeSubject, Receipt, Resolution,
+    TransferOptions, TrustAnchor, VerifiedRange, get_max_proof_bytes, hash_history_leaf,
+    list_receipts,
 };
 
 use crate::fixture::*;
@@ -110,7 +111,10 @@ impl History {
     fn list_expected_receipts(&self, subject: RangeSubject) -> Vec<(Cursor, Receipt)> {
         let state = self.states.last().unwrap();
         let is_included = |receipt: &Receipt| {
-            let transfer = receipt.transfer().filter(|_| receipt.outcome.is_settled());
+            let transfer = receipt.transfer().filter(|_| match receipt.outcome {
+                Outcome::Held | Outcome::HoldRejected => matches!(subject, RangeSubject::Feed(_)),
+                outcome => outcome.is_settled(),
+            });
             let accounts = transfer.map(|transfer| [transfer.payer, transfer.payee]);
             let get_owner = |account| state.get_owner(account).unwrap_or(ParticipantId::AUTHORITY);
             match (subject, accounts) {
@@ -425,6 +429,59 @@ fn feed_proves_an_expiry_only_if_it_covers_the_whole_validity() {
 }
 
 #[test]
+fn both_feeds_prove_the_result_of_a_hold_only_beyond_its_deadline() {
+    let mut history = build_history(|_| {});
+    // Blocks are 1 s apart, so block 11 is the last one in which the holds are open.
+    let hold = build_hold(0, 10, 5, history.fixture.now_ms + 10_000);
+    let holds = BatchContent::Transfers(vec![hold.clone(); 3]);
+    history.append_block(&[history.fixture.sign_content(0, &holds)]);
+    let reason = "AC04".parse().unwrap();
+    let resolve = |history: &History, signer, index, reason| {
+        let resolution = Resolution::new(build_cursor(1, index), hold.clone(), reason);
+        let content = BatchContent::Resolutions([resolution].into_iter().collect());
+        history.fixture.sign_content(signer, &content)
+    };
+    history.append_transfers(10, &[]);
+    history.append_block(&[
+        resolve(&history, 1, 0, None),
+        resolve(&history, 1, 1, Some(reason)),
+        resolve(&history, 1, 1, None),
+        resolve(&history, 0, 2, None),
+    ]);
+    history.append_block(&[]);
+    history.append_block(&[resolve(&history, 1, 2, None)]);
+    let [cursor, rejection_cursor] = [0, 1].map(|index| build_cursor(11, index));
+    let accepted = HoldResult::Accepted { cursor };
+    let rejected = HoldResult::Rejected {
+        cursor: rejection_cursor,
+        reason,
+    };
+    for participant in [0, 1].map(ParticipantId) {
+        let subject = RangeSubject::Feed(participant);
+        for (last_height, expected) in [
+            (10, [HoldResult::Open; 3]),
+            (11, [accepted, rejected, HoldResult::Open]),
+            (12, [accepted, rejected, HoldResult::Expired]),
+            (13, [accepted, rejected, HoldResult::Expired]),
+        ] {
+            let mut entries = history.list_entries(subject);
+            entries.retain(|entry| entry.0.height.0 <= last_height);
+            // A claimed header beyond the deadline proves nothing while the range does not reach it.
+            let head = Closing::Head(Height(last_height), participant);
+            let verify_entries = |entries: &[_]| {
+                let page = history.build_page((subject, Cursor::default()), entries, head, &[13]);
+                history.verify_pages(&[page])
+            };
+            let results = verify_entries(&entries).unwrap().list_hold_results();
+            assert_eq!(Vec::from_iter(results.into_values()), expected);
+            entries.retain(|entry| entry.0 != cursor);
+            assert_eq!(verify_entries(&entries).is_ok(), last_height == 10);
+        }
+    }
+    assert_eq!(history.list_entries(ACCOUNT_0), [(cursor, 0)]);
+}
+
+#[test]
 fn starts_begin_with_the_first_block_of_version_5() {
     let mut history = History::new(&build_version_4_config());
     history.append_transfers(1, &[(0, (0, 10, 5))]);
@@ -521,6 +578,29 @@ fn generate_batch(fixture: &Fixture, rng: &mut impl Rng) -> Batch {
     fixture.sign_content(signer, &BatchContent::Transfers(transfers.collect()))
 }
 
+/// Returns a resolution if the previous block starts with an open hold, and otherwise a hold.
+fn generate_hold_batch(history: &History, rng: &mut impl Rng) -> Batch {
+    let (fixture, previous) = (&history.fixture, history.blocks.last().unwrap());
+    if previous.outcomes.first() == Some(&Outcome::Held) {
+        let hold = previous.batches[0].transfers()[0].clone();
+        let (signer, cursor) = (
+            hold.payee.0 / 2,
+            Cursor::from_height(previous.header.height),
+        );
+        let reason = "AC04".parse().ok().filter(|_| rng.random());
+        let resolutions = [Resolution::new(cursor, hold, reason)].into_iter();
+        return fixture.sign_content(signer, &BatchContent::Resolutions(resolutions.collect()));
+    }
+    let [payer, payee] = [(); 2].map(|()| rng.random_range(0..6));
+    let hold = build_hold(
+        payer,
+        payee,
+        20,
+        fixture.now_ms + rng.random_range(500..3000),
+    );
+    fixture.sign_content(payer / 2, &BatchContent::Transfers(vec![hold]))
+}
+
 /// Returns a random history, during which the ledger is restored from snapshots, replayed and audited.
 fn generate_history(rng: &mut impl Rng) -> History {
     let configure = |config: &mut TestConfig| {
@@ -537,9 +617,10 @@ fn generate_history(rng: &mut impl Rng) -> History {
     );
     history.fixture.now_ms += 10_000;
     for _ in 0..24 {
-        let batches = Vec::from_iter(
+        let mut batches = Vec::from_iter(
             (0..rng.random_range(0..4)).map(|_| generate_batch(&history.fixture, rng)),
         );
+        batches.insert(0, generate_hold_batch(&history, rng));
         let block = history.append_block(&batches);
         let parent = replica.get_reader().get_state();
         replica.replay_block(&block).unwrap();

@@ -119,6 +119,7 @@ fn registers_participants_and_opens_accounts() {
     assert_outcomes(&mut fixture, cases);
     let state = fixture.ledger.get_reader().get_state();
     let expected = AccountState {
+        held_amount: 0,
         start: Some(Cursor {
             height: Height(1),
             index: 10,

@@ -99,6 +99,11 @@ impl Checker {
                 actual == Some(expected.get_restrictions(account)),
                 "P6: node {node} has {actual:?} for account {account} at height {height}"
             );
+            let actual = state.get_account(account).map(|value| value.held_amount);
+            assert!(
+                actual == Some(expected.compute_held_amount(account)),
+                "P6: node {node} has the held amount {actual:?} for account {account} at height {height}"
+            );
         }
         let totals = [
             balances.iter().copied().map(u128::from).sum(),

@@ -28,6 +28,7 @@ impl Run {
                 message_digest: random.random_ratio(1, 4).then(|| Digest(random.random())),
                 original_reference: None,
                 is_linked: index_from_end > 0 && random.random_ratio(1, 3),
+                is_hold: false,
             };
             transfer.options = options.into();
         }

@@ -85,7 +85,7 @@ fn get_receipt(proof: &mut Proof) -> &mut Receipt {
 fn get_transfer(proof: &mut Proof) -> &mut Transfer {
     match &mut get_receipt(proof).subject {
         ReceiptSubject::Transfer(transfer) => transfer,
-        ReceiptSubject::Operation { .. } => panic!("the first receipt is an operation"),
+        _ => panic!("the first receipt is no transfer"),
     }
 }
 

@@ -4,8 +4,9 @@ use saltmarsh_crypto::{SALT_BYTES, Scheme};
 
 use crate::{
     Claims, Decode, DecodeError, Encode, Evidence, FEED_ROOTS_BYTES, Finalization, HEADER_BYTES,
-    MAX_BLOCK_TRANSFERS, MAX_RECEIPT_BYTES, MAX_TRANSFER_OPTIONS_BYTES, MAX_TRANSFERS,
-    ProtocolVersion, Reader, define_format_version, get_max_leader_state_bytes, get_quorum,
+    MAX_BLOCK_TRANSFERS, MAX_DECISION_BYTES, MAX_RECEIPT_BYTES, MAX_TRANSFER_OPTIONS_BYTES,
+    MAX_TRANSFERS, ProtocolVersion, Reader, define_format_version, get_max_leader_state_bytes,
+    get_quorum,
 };
 
 /// Largest proof file, in bytes.
@@ -35,7 +36,7 @@ pub fn get_max_proof_bytes(
         true => (MAX_TRANSFERS, 0),
         false => (
             MAX_BLOCK_TRANSFERS,
-            MAX_TRANSFER_OPTIONS_BYTES + FEED_ROOTS_BYTES,
+            MAX_TRANSFER_OPTIONS_BYTES + MAX_DECISION_BYTES + FEED_ROOTS_BYTES,
         ),
     };
     let receipts_depth = max_receipt_count.next_power_of_two().ilog2() as usize;

@@ -29,6 +29,10 @@ impl EntryState for UnusedState {
         Some((ParticipantId(0), self.accounts.entry(account).or_default()))
     }
 
+    fn find_owners(&mut self, _: usize) -> Option<[ParticipantId; 2]> {
+        Some([ParticipantId(0); 2])
+    }
+
     fn find_feed_start(&mut self, participant: ParticipantId) -> Option<&mut Start> {
         Some(self.feed_starts.entry(participant).or_default())
     }

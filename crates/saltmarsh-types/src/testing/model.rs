@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    AccountId, AccountRestrictions, AccountStatus, BatchContent, Genesis, Height, Operation,
-    Outcome, ParticipantId, ProtocolVersion, Transfer,
+    AccountId, AccountRestrictions, AccountStatus, BatchContent, Cursor, Genesis, Height,
+    Operation, Outcome, ParticipantId, ProtocolVersion, Resolution, Transfer,
 };
 
-/// Sequential execution of transfers, linked groups, issuance, redemption, the opening and the
+/// Sequential execution of transfers, linked groups, holds, issuance, redemption, the opening and the
 /// restrictions of accounts, and the authority's suspensions.
 #[derive(Debug, Clone)]
 pub struct LedgerModel {
@@ -21,6 +21,10 @@ pub struct LedgerModel {
     suspensions: BTreeMap<ParticipantId, Height>,
     /// `suspensions` before the current block.
     parent_suspensions: BTreeMap<ParticipantId, Height>,
+    /// The open holds.
+    holds: BTreeMap<Cursor, Transfer>,
+    /// The number of receipts that the current block has so far.
+    receipt_count: usize,
     height: Height,
     timestamp_ms: u64,
     version: ProtocolVersion,
@@ -43,6 +47,8 @@ impl LedgerModel {
             restrictions: BTreeMap::new(),
             suspensions: BTreeMap::new(),
             parent_suspensions: BTreeMap::new(),
+            holds: BTreeMap::new(),
+            receipt_count: 0,
             height: Height(0),
             timestamp_ms: genesis.fields().timestamp_ms,
             version: genesis.fields().protocol_version,
@@ -53,6 +59,23 @@ impl LedgerModel {
     pub fn start_block(&mut self, height: Height, timestamp_ms: u64, version: ProtocolVersion) {
         (self.height, self.timestamp_ms, self.version) = (height, timestamp_ms, version);
         self.parent_suspensions.clone_from(&self.suspensions);
+        self.receipt_count = 0;
+        self.holds
+            .retain(|_, hold| hold.options.deadline_ms >= Some(timestamp_ms));
+    }
+
+    /// The open holds.
+    pub fn holds(&self) -> &BTreeMap<Cursor, Transfer> {
+        &self.holds
+    }
+
+    pub fn compute_held_amount(&self, account: AccountId) -> u64 {
+        let holds = self.holds.values().filter(|hold| hold.payer == account);
+        holds.map(|hold| hold.amount).sum()
+    }
+
+    pub fn get_owner(&self, account: AccountId) -> Option<ParticipantId> {
+        self.owners.get(account.0 as usize).copied()
     }
 
     pub fn get_restrictions(&self, account: AccountId) -> AccountRestrictions {
@@ -85,6 +108,8 @@ impl LedgerModel {
             "version {} executes {content:?}",
             self.version
         );
+        let first_index = self.receipt_count;
+        self.receipt_count += content.receipt_count();
         match content {
             BatchContent::GuardedTransfers { .. } => panic!("the model does not support guards"),
             _ if self.parent_suspensions.contains_key(&signer) => {
@@ -95,6 +120,9 @@ impl LedgerModel {
                 for (index, transfer) in transfers.iter().enumerate() {
                     match &transfers[outcomes.len()..=index] {
                         _ if transfer.options.is_linked => {}
+                        [hold] if hold.options.is_hold => {
+                            outcomes.push(self.execute_hold(signer, hold, first_index + index));
+                        }
                         [single] => outcomes.push(self.execute_transfer(signer, single)),
                         group => outcomes.extend(self.execute_group(signer, group)),
                     }
@@ -102,7 +130,49 @@ impl LedgerModel {
                 outcomes
             }
             BatchContent::Operation(operation) => vec![self.execute_operation(signer, operation)],
+            BatchContent::Resolutions(list) => Vec::from_iter(
+                (list.to_vec().iter())
+                    .map(|resolution| self.execute_resolution(signer, resolution)),
+            ),
         }
+    }
+
+    /// Reserves the amount if the same transfer would settle, or fail only at the payee's balance. The
+    /// model has no limit of open holds.
+    fn execute_hold(&mut self, signer: ParticipantId, hold: &Transfer, index: usize) -> Outcome {
+        match self.execute_transfer(signer, hold) {
+            Outcome::Settled if hold.payer != hold.payee => {
+                self.balances[hold.payee.0 as usize] -= hold.amount;
+                self.balances[hold.payer.0 as usize] += hold.amount;
+            }
+            Outcome::Settled | Outcome::Overflow => {}
+            rejection => return rejection,
+        }
+        let (height, index) = (self.height, index as u16);
+        self.holds.insert(Cursor { height, index }, hold.clone());
+        Outcome::Held
+    }
+
+    /// An acceptance releases the amount, and executes the transfer on behalf of the payer's owner.
+    fn execute_resolution(&mut self, signer: ParticipantId, resolution: &Resolution) -> Outcome {
+        let (hold, cursor) = (&resolution.transfer, resolution.decision.hold_cursor);
+        if self.get_owner(hold.payee) != Some(signer) {
+            return Outcome::NotAuthorized;
+        }
+        if self.holds.get(&cursor) != Some(hold) {
+            return Outcome::HoldNotOpen;
+        }
+        self.holds.remove(&cursor);
+        let owner = self.owners[hold.payer.0 as usize];
+        let outcome = match resolution.decision.rejection_reason {
+            Some(_) => return Outcome::HoldRejected,
+            None if self.parent_suspensions.contains_key(&owner) => Outcome::PayerBlocked,
+            None => self.execute_transfer(owner, hold),
+        };
+        if !outcome.is_settled() {
+            self.holds.insert(cursor, hold.clone());
+        }
+        outcome
     }
 
     fn execute_group(&mut self, signer: ParticipantId, group: &[Transfer]) -> Vec<Outcome> {
@@ -241,7 +311,9 @@ impl LedgerModel {
                     Outcome::PayeeClosed,
                 ),
                 (
-                    restrictions.status == AccountStatus::AcceptanceRequired && owner != signer,
+                    restrictions.status == AccountStatus::AcceptanceRequired
+                        && owner != signer
+                        && !transfer.options.is_hold,
                     Outcome::AcceptanceRequired,
                 ),
             ];
@@ -249,7 +321,9 @@ impl LedgerModel {
                 return outcome;
             }
         }
-        if debited.is_some_and(|index| self.balances[index] < amount) {
+        if debited
+            .is_some_and(|index| self.balances[index] - self.compute_held_amount(payer) < amount)
+        {
             return Outcome::InsufficientFunds;
         }
         if payer != payee && credited.is_some_and(|index| self.balances[index] > u64::MAX - amount)

@@ -9,8 +9,9 @@ use crate::{
     AccountId, AccountRange, Approval, Batch, BatchContent, BatchId, BatchKey, Certificate,
     DescriptorContext, DescriptorFields, Finalization, Genesis, GenesisFields, Header, Height,
     MembershipProposal, Operation, Parameters, Participant, ParticipantId, Protocol,
-    ProtocolVersion, Replacement, SignedVote, Transfer, Validator, ValidatorChange,
-    ValidatorDescriptor, ValidatorId, ValidatorIndex, ValidatorKeys, ValidatorSet, Vote,
+    ProtocolVersion, Reference, Replacement, SignedVote, Transfer, TransferOptions, Validator,
+    ValidatorChange, ValidatorDescriptor, ValidatorId, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    Vote,
 };
 
 /// Number of key generations that [`find_validator_keys`] searches.
@@ -207,6 +208,18 @@ pub fn build_batch_id(timestamp_ms: u64, sequence: u64) -> BatchId {
 }
 
 /// Returns a transfer without a reference.
+/// Returns a hold whose reference is `deadline_ms`.
+pub fn build_hold(payer: u32, payee: u32, amount: u64, deadline_ms: u64) -> Transfer {
+    let options = TransferOptions {
+        deadline_ms: Some(deadline_ms),
+        is_hold: true,
+        ..TransferOptions::NONE
+    };
+    build_transfer(payer, payee, amount)
+        .with_reference(Reference(uuid::Uuid::from_u128(deadline_ms.into())))
+        .with_options(options)
+}
+
 pub fn build_transfer(payer: u32, payee: u32, amount: u64) -> Transfer {
     Transfer {
         payer: AccountId(payer),

@@ -120,5 +120,8 @@ fn default_block_limit_is_listed_but_not_encoded() {
 fn proof_bound_of_version_5_covers_options_and_large_blocks() {
     let [old, new] = [ProtocolVersion::V4, ProtocolVersion::V5]
         .map(|version| get_max_proof_bytes(151, saltmarsh_crypto::Scheme::falcon512(), version));
-    assert_eq!(new - old, MAX_TRANSFER_OPTIONS_BYTES + (3 + 2) * 32);
+    assert_eq!(
+        new - old,
+        MAX_TRANSFER_OPTIONS_BYTES + MAX_DECISION_BYTES + (3 + 2) * 32
+    );
 }

@@ -5,6 +5,7 @@ mod codec;
 mod decoders;
 mod formats;
 mod governance;
+mod holds;
 mod json;
 mod large_blocks;
 #[path = "../../examples/generate_test_vectors/manifest.rs"]

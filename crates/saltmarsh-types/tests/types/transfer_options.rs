@@ -17,6 +17,7 @@ fn options_follow_the_reference_in_the_order_of_their_flags() {
         message_digest: Some(Digest([3; 32])),
         original_reference: Some(original),
         is_linked: true,
+        is_hold: false,
     });
     let expected = [&[7, 8, 9, 31][..], &[1; 16], &[2; 8], &[3; 32], &[4; 16]].concat();
     assert_eq!(transfer.to_bytes(), expected);
@@ -29,10 +30,10 @@ fn options_follow_the_reference_in_the_order_of_their_flags() {
 
 #[test]
 fn reserved_flags_and_outcomes_are_invalid() {
-    for flags in [32, 64, 128] {
+    for flags in [64, 128] {
         assert_error_contains(Transfer::from_slice(&[7, 8, 9, flags]), "transfer flags");
     }
-    assert_error_contains(Outcome::from_slice(&[20]), "outcome");
+    assert_error_contains(Outcome::from_slice(&[23]), "outcome");
 }
 
 #[test]
@@ -51,7 +52,7 @@ fn options_cannot_make_a_batch_larger_than_the_largest_plain_one() {
         deadline_ms: Some(0),
         message_digest: Some(Digest::ZERO),
         original_reference: Some(reference),
-        is_linked: false,
+        ..TransferOptions::NONE
     });
     let decode =
         |transfers| BatchContent::from_bytes(BatchContent::Transfers(transfers).to_bytes());
@@ -62,7 +63,7 @@ fn options_cannot_make_a_batch_larger_than_the_largest_plain_one() {
 
 proptest! {
     #[test]
-    fn each_transfer_has_one_encoding(flags in 0..32u8, fields in any::<[[u8; 24]; 3]>()) {
+    fn each_transfer_has_one_encoding(flags in 0..64u8, fields in any::<[[u8; 24]; 3]>()) {
         let bytes = [&[1, 2, 3, flags], fields.as_flattened()].concat();
         let mut reader = Reader::new(bytes.into());
         let transfer: Transfer = reader.read().unwrap();

@@ -89,7 +89,7 @@ impl OptionArguments {
             deadline_ms,
             message_digest,
             original_reference: self.original_reference,
-            is_linked: false,
+            ..TransferOptions::NONE
         });
         Ok((
             link_transfers([vec![first], self.link.clone()].concat()),

@@ -377,6 +377,7 @@ async fn get_account(
         _ => (balance, state.get_height()),
     };
     Json(AccountResponse {
+        held_amount: 0,
         status: Default::default(),
         is_frozen: false,
         account,

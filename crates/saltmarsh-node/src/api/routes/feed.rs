@@ -317,7 +317,7 @@ fn is_match(
     let is_visible = |scope| may_see_transfer(scope, reader.state(), signer, transfer, outcome);
     is_selected(query.account, None, transfer)
         && query.matches_references(transfer)
-        && (outcome.is_settled() || query.include_rejected == Some(true))
+        && query.matches_outcome(outcome)
         && query
             .participant
             .map(AccessScope::Participant)

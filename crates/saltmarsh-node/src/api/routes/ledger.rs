@@ -28,6 +28,7 @@ pub(super) async fn get_account(
         account,
         owner: state.owner,
         balance: state.balance,
+        held_amount: state.held_amount,
         status: state.restrictions.status,
         is_frozen: state.restrictions.is_frozen,
         finalized_height: state.height,

@@ -81,6 +81,7 @@ fn convert_batch_error(error: BatchError) -> ApiError {
         | BatchError::OfflineKeyMisused(_)
         | BatchError::TooLarge { .. }
         | BatchError::ProtocolTooOld(_)
+        | BatchError::HoldTooLong { .. }
         | BatchError::TooManyAccounts(_) => ErrorCode::MalformedBatch,
         BatchError::InvalidValidatorChange(_) => ErrorCode::InvalidValidatorChange,
     };

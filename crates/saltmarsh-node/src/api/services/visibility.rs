@@ -5,7 +5,7 @@ use saltmarsh_types::{Outcome, ParticipantId, Transfer};
 
 use crate::access::AccessScope;
 
-/// Whether `scope` includes the signer or, if the transfer is settled, the owner of one of its accounts.
+/// Whether `scope` includes the signer or, if `outcome` is shared, the owner of one of its accounts.
 ///
 /// A rejection changes no account, and its outcome describes the signer, such as its lack of funds.
 pub fn may_see_transfer(
@@ -19,5 +19,5 @@ pub fn may_see_transfer(
         .into_iter()
         .filter_map(|account| state.get_owner(account));
     scope.includes_participant(signer)
-        || (outcome.is_settled() && owners.any(|owner| scope.includes_participant(owner)))
+        || (outcome.is_shared() && owners.any(|owner| scope.includes_participant(owner)))
 }

@@ -99,6 +99,7 @@ async fn overlapping_groups_of_several_hosts_settle_entirely_and_pay_each_refere
 async fn another_message_or_original_reference_conflicts_after_a_restart_and_on_another_host() {
     let network = start_version_5_network(1, 60_000);
     let options = TransferOptions {
+        is_hold: false,
         deadline_ms: Some(u64::MAX),
         message_digest: Some(Digest([1; 32])),
         original_reference: Some(parse_reference("ORIGINAL")),
