@@ -23,6 +23,8 @@ pub enum ErrorCode {
     /// The batch's signer is suspended.
     ParticipantSuspended,
     Unauthenticated,
+    /// The token is that of an API session which has ended. A new session may repeat the request.
+    SessionExpired,
     /// The access token does not permit this request.
     Forbidden,
     /// No route matches the path.
@@ -64,7 +66,7 @@ impl ErrorCode {
     pub fn http_status(self) -> u16 {
         match self {
             Self::InvalidRequest | Self::MalformedBatch => 400,
-            Self::Unauthenticated => 401,
+            Self::Unauthenticated | Self::SessionExpired => 401,
             Self::Forbidden => 403,
             Self::NotFound
             | Self::AccountNotFound
@@ -96,7 +98,7 @@ impl ErrorCode {
 
     /// Whether the same validator may accept the same request later.
     pub fn is_retryable(self) -> bool {
-        self == Self::RequestTimeout || self.http_status() >= 429
+        matches!(self, Self::RequestTimeout | Self::SessionExpired) || self.http_status() >= 429
     }
 }
 

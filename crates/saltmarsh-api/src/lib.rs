@@ -24,6 +24,7 @@ mod json;
 mod ledger;
 mod network;
 mod proof;
+mod session;
 mod status;
 
 pub use address_proof::*;
@@ -35,6 +36,7 @@ pub use json::*;
 pub use ledger::*;
 pub use network::*;
 pub use proof::*;
+pub use session::*;
 pub use status::*;
 
 use saltmarsh_types::Height;

@@ -78,6 +78,10 @@ pub const FEED: &str = "/v1/feed";
 /// `FeedQuery`; returns server-sent events whose data is a `FeedPage` and whose ID is its
 /// `next_cursor`. A `Last-Event-ID` request header overrides `cursor`.
 pub const FEED_STREAM: &str = "/v1/feed/stream";
+/// Returns `SessionNonceResponse`. It needs no access token.
+pub const SESSION_NONCE: &str = "/v1/sessions/nonce";
+/// POST a `SessionRequest`; returns `SessionResponse`. It needs no access token.
+pub const SESSIONS: &str = "/v1/sessions";
 pub const OPENAPI: &str = "/v1/openapi.json";
 /// Returns status 200 with `HealthResponse` while the process runs.
 pub const LIVENESS: &str = "/health/live";

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use saltmarsh_api::files::ClientFile;
-use saltmarsh_types::{Genesis, Height, TokenBucket, ValidatorId, ValidatorSet};
+use saltmarsh_types::{Genesis, Height, ParticipantId, TokenBucket, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
 use crate::chain_time::ChainTime;
@@ -16,7 +16,7 @@ use crate::epoch::EpochTracker;
 use crate::finality::Finality;
 use crate::hedge::READ_HEDGE_LIMIT;
 use crate::owners::{OwnerDirectory, RecentOwners};
-use crate::{ClientOptions, ConfigError, read_genesis};
+use crate::{ClientOptions, ConfigError, Signer, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
 /// certificates, so a process needs one client.
@@ -49,7 +49,7 @@ impl Client {
     /// Returns a client that trusts `genesis`. It connects to validators on demand.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ConfigError> {
         let shared = SharedState {
-            dispatch: Dispatch::new(genesis.validator_set(), &options)?,
+            dispatch: Dispatch::new(&genesis, &options)?,
             finality: Finality::new(genesis.clone()),
             epoch_tracker: EpochTracker::default(),
             move_searched_at: Default::default(),
@@ -77,6 +77,26 @@ impl Client {
             shared,
             pinned_validator: None,
         }
+    }
+
+    /// Returns a client that opens its sessions with the `key` of `signer`. A session has one participant's
+    /// scope, so that is a separate client if this one belongs to another signer.
+    pub(crate) fn with_session_key(self, signer: ParticipantId, key: Arc<dyn Signer>) -> Self {
+        let keys = self.shared.dispatch.pool.session_keys.as_ref();
+        if keys.is_none_or(|keys| keys.add_key(signer, key.clone())) {
+            return self;
+        }
+        let options = ClientOptions {
+            session_key: None,
+            ..self.shared.options.clone()
+        };
+        let Ok(mut client) = Self::new(self.genesis().clone(), options) else {
+            // The proxy variables have become invalid. The validators will name the missing scope.
+            return self;
+        };
+        client.raise_min_height(self.min_height());
+        client.pinned_validator = self.pinned_validator;
+        client.with_session_key(signer, key)
     }
 
     /// Returns the client that the TOML file at `path` describes.

@@ -22,7 +22,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-
+use saltmarsh_api::normalize_base_url;
 use tower::Service;
 use tower::util::MapResponse;
 
@@ -78,7 +78,7 @@ impl Reconnection {
 /// A parsed base URL.
 #[derive(Debug, Clone)]
 pub(crate) struct Address {
-    /// Without a trailing slash.
+    /// In the form that a session's signature names.
     pub base_url: String,
     uri: Uri,
 }
@@ -88,14 +88,8 @@ impl Address {
         let uri: Uri = url
             .parse()
             .map_err(|error| format!("{error} in URL {url:?}"))?;
-        let (Some("http" | "https"), Some(_), None) = (uri.scheme_str(), uri.host(), uri.query())
-        else {
-            return Err(format!(
-                "URL {url:?} is not of the form http[s]://HOST[:PORT][/PATH]"
-            ));
-        };
         Ok(Self {
-            base_url: url.trim_end_matches('/').to_owned(),
+            base_url: normalize_base_url(url)?,
             uri,
         })
     }

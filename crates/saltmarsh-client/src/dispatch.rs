@@ -13,7 +13,7 @@ use saltmarsh_dispatch::{
     Action, Answer, AttemptId, CONNECTION_IDLE_TIMEOUT, Dispatcher, Failure, NetworkConfig,
     SubmissionId, SubmissionRequest, Time,
 };
-use saltmarsh_types::{ValidatorId, ValidatorSet};
+use saltmarsh_types::{Genesis, ValidatorId, ValidatorSet};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::Instant;
@@ -54,12 +54,9 @@ pub(crate) struct Dispatch {
 }
 
 impl Dispatch {
-    pub fn new(
-        validators: &ValidatorSet,
-        options: &ClientOptions,
-    ) -> Result<Arc<Self>, ConfigError> {
+    pub fn new(genesis: &Genesis, options: &ClientOptions) -> Result<Arc<Self>, ConfigError> {
         let dispatch = Self {
-            pool: Pool::new(validators, options)?,
+            pool: Pool::new(genesis, options)?,
             client: OnceLock::new(),
             observer: options.observer.clone(),
             trusts_one_validator: !options.verify_proofs
@@ -77,7 +74,7 @@ impl Dispatch {
             deadline_change: Arc::default(),
             health_change: Notify::new(),
         };
-        dispatch.set_validators(validators);
+        dispatch.set_validators(genesis.validator_set());
         Ok(Arc::new(dispatch))
     }
 

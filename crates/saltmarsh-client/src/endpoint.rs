@@ -2,6 +2,7 @@
 
 mod lane_connections;
 mod response_head;
+mod session;
 mod verification;
 
 use std::pin::pin;
@@ -23,6 +24,7 @@ use tokio::time::Instant;
 
 use self::lane_connections::{ConnectionLease, LaneConnections};
 pub(crate) use self::response_head::ResponseHead;
+use self::session::SessionSlot;
 pub(crate) use self::verification::{AddressVerifier, SharedVerifier, VerificationError};
 use crate::connection::{
     Address, ConnectionSettings, HttpClient, RequestBody, StreamLimit, describe_error,
@@ -59,7 +61,8 @@ pub(crate) struct Endpoint {
     destination: Result<(Address, Option<HeaderValue>), String>,
     /// The source of the token, whose later contents replace it.
     token_file: Option<Arc<WatchedFile>>,
-    /// Present if the server must prove its address on each connection.
+    sessions: Option<SessionSlot>,
+    /// Present if the server must prove its address on each connection that gets a token.
     verifier: Option<SharedVerifier>,
     /// Why the latest connection did not get the token.
     proof_error: Mutex<Option<ClientError>>,
@@ -114,6 +117,7 @@ impl Endpoint {
             is_untrusted: false,
             destination: parse_destination(url, token),
             token_file: None,
+            sessions: None,
             verifier: None,
             proof_error: Mutex::default(),
             settings,
@@ -130,6 +134,12 @@ impl Endpoint {
 
     pub fn with_token_file(self, token_file: Option<Arc<WatchedFile>>) -> Self {
         Self { token_file, ..self }
+    }
+
+    /// Returns the header of the configured token.
+    fn get_authorization(&self) -> Option<HeaderValue> {
+        let (_, initial) = self.destination.as_ref().ok()?;
+        self.get_changed_authorization().or_else(|| initial.clone())
     }
 
     fn get_changed_authorization(&self) -> Option<HeaderValue> {
@@ -234,9 +244,15 @@ impl Endpoint {
         &'a self,
         request: &'a Request,
     ) -> Result<ResponseHead<'a>, ClientError> {
-        let observation = Observation::start(self.observer.as_deref(), self.validator, request);
         let build_body = || Either::Left(request.build_body());
-        self.start_exchange(request, &build_body, observation).await
+        let start_attempt = || {
+            let observation = Observation::start(self.observer.as_deref(), self.validator, request);
+            self.start_authorized_exchange(request, &build_body, observation)
+        };
+        match start_attempt().await {
+            Err(error) if error.code() == Some(ErrorCode::SessionExpired) => start_attempt().await,
+            result => result,
+        }
     }
 
     /// Like [`Self::start_request`], with another body. The observer sees the stream's batches instead.
@@ -246,17 +262,19 @@ impl Endpoint {
         build_body: &(dyn Fn() -> RequestBody + Sync),
     ) -> Result<ResponseHead<'a>, ClientError> {
         let observation = Observation::start(None, self.validator, request);
-        self.start_exchange(request, build_body, observation).await
+        self.start_authorized_exchange(request, build_body, observation)
+            .await
     }
 
     async fn start_exchange<'a>(
         &'a self,
         request: &'a Request,
         build_body: &(dyn Fn() -> RequestBody + Sync),
+        authorization: Option<&HeaderValue>,
         mut observation: RequestObservation<'a>,
     ) -> Result<ResponseHead<'a>, ClientError> {
         let validator = self.validator;
-        let result = self.exchange_head(request, build_body).await;
+        let result = self.exchange_head(request, build_body, authorization).await;
         let (response, round_trip, lease) = result.inspect_err(|error| {
             if let ClientError::Transport { cause, .. } = error {
                 observation.report_result(Err(cause));
@@ -282,29 +300,28 @@ impl Endpoint {
         &self,
         request: &Request,
         build_body: &(dyn Fn() -> RequestBody + Sync),
+        authorization: Option<&HeaderValue>,
     ) -> Result<(http::Response<Incoming>, Duration, ConnectionLease), ClientError> {
         let build_error = |reason| self.build_connect_error(reason);
-        let (address, authorization) = self
+        let (address, _) = self
             .destination
             .as_ref()
             .map_err(|reason| build_error(reason.clone()))?;
-        let authorization = self
-            .get_changed_authorization()
-            .or_else(|| authorization.clone());
         let started_at = Instant::now();
         // A verification that ended before this request, with any result, may be outdated.
-        let mut may_reconnect = self.verifier.is_some();
+        let verifier = self.find_verifier();
+        let mut may_reconnect = verifier.is_some();
         loop {
             let certificates = self.settings.get_changed_certificates();
             let lease = self.connections.lock()[request.lane as usize].select_connection(
-                certificates,
+                (certificates, verifier.is_some()),
                 self.stream_limit.get_stream_count(),
-                || self.open_connection(address),
+                || self.open_connection(address, verifier),
             );
             let (error, is_outdated) = match self.wait_for_client((*lease.0).clone()).await {
                 Err(failure) => (failure.error, failure.failed_at < started_at),
                 Ok(client) => {
-                    let http_request = build_http_request(address, authorization.as_ref(), request)
+                    let http_request = build_http_request(address, authorization, request)
                         .body(build_body())
                         .map_err(|error| build_error(error.to_string()))?;
                     match self.send_http_request(&client, http_request).await {

@@ -41,6 +41,7 @@ mod reference;
 mod restarts;
 mod retry;
 mod search;
+mod session_keys;
 mod signer_runner;
 mod state;
 mod statement;
@@ -71,4 +72,5 @@ pub use saltmarsh_types::{
     derive_message_salt, link_transfers,
 };
 pub use search::FoundTransfers;
+pub use session_keys::SessionKeySource;
 pub use submit::SubmitOptions;

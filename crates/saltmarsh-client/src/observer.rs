@@ -69,6 +69,12 @@ impl<O: Deref<Target: Observer>, R: Borrow<Request>> Observation<O, R> {
         }
     }
 
+    /// Reports an `error` that has kept the request from being sent.
+    pub fn report_unsent(&mut self, url: &str, error: &impl ToString) {
+        let (url, reason) = (url.to_owned(), error.to_string());
+        self.report_result(Err(&TransportError::Connect { url, reason }));
+    }
+
     pub fn report_result(&mut self, result: Result<&Response, &TransportError>) {
         if let Some(observer) = self.observer.take() {
             observer.observe_response(&self.get_exchange(), result);

@@ -11,7 +11,7 @@ use saltmarsh_api::files::{
 use saltmarsh_types::{Genesis, ValidatorId};
 
 use crate::connection::Address;
-use crate::{CredentialFiles, Observer};
+use crate::{CredentialFiles, Observer, SessionKeySource};
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -23,6 +23,9 @@ pub struct ClientOptions {
     /// PEM certificates that replace the system's trusted roots for `https` endpoints.
     pub ca_certificates: Option<Vec<u8>>,
     pub credential_files: CredentialFiles,
+    /// The key with which a client without tokens opens API sessions. It also uses that of a
+    /// [`Participant`](crate::Participant).
+    pub session_key: Option<SessionKeySource>,
     /// How many validators must agree on a result without a proof; by default f + 1. A lower
     /// value assumes that fewer than this many of the endpoints are faulty.
     pub confirmation_count: Option<NonZeroUsize>,
@@ -40,6 +43,7 @@ impl Default for ClientOptions {
             endpoints: Vec::new(),
             ca_certificates: None,
             credential_files: CredentialFiles::default(),
+            session_key: None,
             confirmation_count: None,
             read_timeout: Duration::from_secs(15),
             submit_timeout: Duration::from_secs(120),
@@ -59,6 +63,11 @@ pub struct EndpointOptions {
 }
 
 impl ClientOptions {
+    /// Whether the client opens API sessions, which it does unless an endpoint has a token.
+    pub fn uses_sessions(&self) -> bool {
+        self.endpoints.iter().all(|entry| entry.token.is_none())
+    }
+
     /// Returns the settings of `file`, reading the token and CA files that it names.
     pub fn from_file(file: &ClientFile) -> Result<Self, FileError> {
         let mut entries = file.endpoints.clone();
@@ -87,6 +96,7 @@ impl ClientOptions {
             endpoints,
             ca_certificates: ca_certificates.transpose()?,
             credential_files: files,
+            session_key: SessionKeySource::from_file(file),
             confirmation_count: file.confirmation_count,
             ..Self::default()
         })

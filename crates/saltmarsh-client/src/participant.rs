@@ -79,11 +79,13 @@ pub struct Participant {
 }
 
 impl Participant {
+    /// If `client` has no tokens, it opens its API sessions with `signer`.
     pub fn new(client: Client, id: ParticipantId, signer: impl Signer) -> Self {
+        let signer: Arc<dyn Signer> = Arc::new(signer);
         Self {
-            client,
+            client: client.with_session_key(id, signer.clone()),
             id,
-            signer: Arc::new(signer),
+            signer,
             runner: Arc::default(),
         }
     }
@@ -116,12 +118,7 @@ impl Participant {
             None => get_passphrase(location),
         })?;
         let id = file.participant.unwrap_or(ParticipantId::AUTHORITY);
-        Ok(Self {
-            client,
-            id,
-            signer,
-            runner: Arc::default(),
-        })
+        Ok(Self::new(client, id, signer))
     }
 
     pub fn client(&self) -> &Client {
@@ -294,6 +291,9 @@ impl Participant {
         let signature = SignerRunner::default()
             .run_signer(move || sign_and_verify(&signer, &message))
             .await?;
+        // The rotation ends the sessions of the old key, possibly before its acknowledgement.
+        let client = self.client.clone();
+        client.with_session_key(self.id, Arc::new(new_key.clone()));
         self.send_operation(Operation::RotateParticipantKey {
             participant: self.id,
             public_key,

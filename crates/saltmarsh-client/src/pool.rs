@@ -5,17 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use saltmarsh_types::{ValidatorId, ValidatorSet};
+use saltmarsh_types::{Genesis, ValidatorId, ValidatorSet};
 
 use crate::connection::ConnectionSettings;
 use crate::endpoint::{Endpoint, SharedVerifier, parse_destination};
+use crate::session_keys::SessionKeys;
 use crate::token_address::TokenAddress;
 use crate::{ClientError, ClientOptions, ConfigError, CredentialFiles, EndpointOptions, Observer};
 
 pub(crate) struct Pool {
     configured: Vec<EndpointOptions>,
     credential_files: CredentialFiles,
-    /// For the endpoints with a token and without a `url`.
+    /// `None` if any endpoint has a token.
+    pub session_keys: Option<Arc<SessionKeys>>,
+    /// For the endpoints without a `url`, if they have a token or a session.
     pub verifier: SharedVerifier,
     settings: Arc<ConnectionSettings>,
     observer: Option<Arc<dyn Observer>>,
@@ -30,10 +33,10 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub fn new(validators: &ValidatorSet, options: &ClientOptions) -> Result<Self, ConfigError> {
+    pub fn new(genesis: &Genesis, options: &ClientOptions) -> Result<Self, ConfigError> {
         check_endpoints(&options.endpoints)?;
         let mut inaccessible = BTreeSet::new();
-        if options.endpoints.iter().any(|entry| entry.token.is_some()) {
+        if !options.uses_sessions() {
             let entries = options.endpoints.iter();
             inaccessible.extend(
                 entries.filter_map(|entry| entry.token.is_none().then_some(entry.validator)),
@@ -43,7 +46,9 @@ impl Pool {
             options.ca_certificates.as_deref(),
             options.credential_files.clone(),
         );
+        let session_keys = SessionKeys::new(*genesis.network_id(), options.session_key.clone());
         let pool = Self {
+            session_keys: options.uses_sessions().then(|| session_keys.into()),
             inaccessible,
             verifier: SharedVerifier::default(),
             replacements: Mutex::default(),
@@ -57,7 +62,7 @@ impl Pool {
             observer: options.observer.clone(),
             endpoints: RwLock::default(),
         };
-        pool.set_validators(validators);
+        pool.set_validators(genesis.validator_set());
         if pool.list_endpoints().is_empty() {
             let reason = "it is not in the genesis validator set, so it requires a url".into();
             return Err(ConfigError::Endpoint {
@@ -76,14 +81,14 @@ impl Pool {
         let mut build_endpoint = |validator, url: &str, token: Option<&str>, is_untrusted| {
             let create_endpoint = || {
                 let (settings, observer) = (self.settings.clone(), self.observer.clone());
-                let needs_proof = token.is_some() && !self.has_configured_url(validator);
+                let needs_proof = !self.has_configured_url(validator);
                 let endpoint = Endpoint::new(validator, url, token, settings, observer)
                     .with_token_file(self.credential_files.find_token_file(validator, token))
                     .with_verifier(needs_proof.then(|| self.verifier.clone()));
-                Arc::new(match is_untrusted {
-                    true => endpoint.into_untrusted(),
-                    false => endpoint,
-                })
+                match is_untrusted {
+                    true => Arc::new(endpoint.into_untrusted()),
+                    false => endpoint.with_sessions(self.session_keys.clone()),
+                }
             };
             let Some(endpoint) = self.find_endpoint(validator) else {
                 return create_endpoint();

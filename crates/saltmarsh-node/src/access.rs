@@ -19,8 +19,10 @@ const MIN_OPERATOR_TOKEN_BYTES: usize = 32;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum AccessScope {
-    /// Everything. It is for operators and auditors.
+    /// Everything.
     Operator,
+    /// Everything except submissions.
+    Auditor,
     /// The metrics and the validator's status, but no payment data.
     Metrics,
     /// One participant's accounts, batches and proofs, and data that names no participant.
@@ -28,10 +30,14 @@ pub enum AccessScope {
 }
 
 impl AccessScope {
+    pub fn includes_all_participants(self) -> bool {
+        matches!(self, Self::Operator | Self::Auditor)
+    }
+
     /// Whether the scope includes the data of `participant`. A participant's scope includes its
     /// offline signer.
     pub fn includes_participant(self, participant: ParticipantId) -> bool {
-        self == Self::Operator
+        self.includes_all_participants()
             || self == Self::Participant(participant)
             || Some(self) == participant.get_offline_key_owner().map(Self::Participant)
     }

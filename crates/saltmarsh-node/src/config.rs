@@ -95,6 +95,9 @@ pub struct ApiConfig {
     pub tls_key_file: Option<PathBuf>,
     /// See [`crate::AccessTokens`]. Without it, the only token is `operator.token` in `key_directory`.
     pub access_tokens_file: Option<PathBuf>,
+    /// Base URLs other than its `api_url` at which clients open sessions, such as that of a proxy.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub urls: Vec<String>,
     /// Whether a TLS client needs X25519MLKEM768 for routes with payment data.
     pub require_hybrid_key_exchange: bool,
     /// Bound on the memory of all connections, requests and bodies together.
@@ -125,6 +128,7 @@ impl Default for ApiConfig {
             tls_certificate_file: None,
             tls_key_file: None,
             access_tokens_file: None,
+            urls: Vec::new(),
             require_hybrid_key_exchange: true,
             max_memory_bytes: None,
             worker_threads: 1,
@@ -440,6 +444,10 @@ impl NodeConfig {
                 self.key_directory.display(),
                 self.data_directory.display()
             )));
+        }
+        for url in &api.urls {
+            saltmarsh_api::normalize_base_url(url)
+                .map_err(|reason| NodeError::Config(format!("api.urls is invalid: {reason}")))?;
         }
         if api.tls_certificate_file.is_some() != api.tls_key_file.is_some() {
             return Err(NodeError::Config(

@@ -1,10 +1,12 @@
 //! The arguments with which commands reach a network.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use saltmarsh_api::files::ClientFile;
+use saltmarsh_client::keys::Passphrase;
 use saltmarsh_client::{Client, ClientOptions, EndpointOptions, Participant, read_genesis};
 use saltmarsh_types::{Genesis, Height, ParticipantId, Validator, ValidatorId};
 
@@ -36,11 +38,31 @@ pub struct ConnectionArguments {
     /// Timeout including retries [default: 15 for reads, 120 for submissions]
     #[arg(long, global = true, help_heading = "Connection", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     timeout_s: Option<u32>,
+    /// A command with several clients prompts once.
+    #[arg(skip)]
+    passphrase: OnceLock<Passphrase>,
 }
 
 impl ConnectionArguments {
     pub fn build_client(&self) -> Result<Client> {
         let (genesis, options) = self.read_options()?;
+        let has_session_key = options.uses_sessions() && options.session_key.is_some();
+        let client = self.create_client(genesis, options)?;
+        // A prompt for the key's passphrase must not count toward a request's timeout.
+        match has_session_key {
+            true => Ok(self.load_participant(client)?.client().clone()),
+            false => Ok(client),
+        }
+    }
+
+    /// Returns a client that does not load the configured key, for a signer with another one.
+    pub fn build_keyless_client(&self) -> Result<Client> {
+        let (genesis, mut options) = self.read_options()?;
+        options.session_key = None;
+        self.create_client(genesis, options)
+    }
+
+    fn create_client(&self, genesis: Genesis, options: ClientOptions) -> Result<Client> {
         let client = Client::new(genesis, options)?;
         client.raise_min_height(self.min_height.unwrap_or_default());
         Ok(self
@@ -51,6 +73,7 @@ impl ConnectionArguments {
     /// Returns a client without a token for `validator`, at its own API URL.
     pub fn build_candidate_client(&self, validator: &Validator) -> Result<Client> {
         let (genesis, mut options) = self.read_options()?;
+        options.session_key = None;
         options.endpoints = vec![EndpointOptions {
             validator: validator.id,
             url: Some(validator.api_url.clone()),
@@ -60,10 +83,22 @@ impl ConnectionArguments {
     }
 
     pub fn build_participant(&self) -> Result<Participant> {
+        self.load_participant(self.build_keyless_client()?)
+    }
+
+    fn load_participant(&self, client: Client) -> Result<Participant> {
+        let get_passphrase = |location: &Path| {
+            if let Some(passphrase) = self.passphrase.get() {
+                return Ok(passphrase.clone());
+            }
+            let passphrase = crate::keys::read_passphrase(location)?;
+            Ok(self.passphrase.get_or_init(|| passphrase).clone())
+        };
+        let config_file = self.find_config_file()?;
         Ok(Participant::from_client_with_prompt(
-            self.build_client()?,
-            self.find_config_file()?,
-            crate::keys::read_passphrase,
+            client,
+            config_file,
+            get_passphrase,
         )?)
     }
 

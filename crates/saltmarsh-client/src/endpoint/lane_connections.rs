@@ -8,6 +8,9 @@ use super::verification::PendingClient;
 /// Bounds the connections that a server with a tiny limit causes. With nginx's default, they carry 4,096 requests.
 const MAX_CONNECTIONS: usize = 32;
 
+/// The changed CA certificates, and whether the server must prove its address.
+type Trust = (Option<Arc<str>>, bool);
+
 /// A request holds a clone until its response ends.
 #[derive(Clone)]
 pub(super) struct ConnectionLease(pub Arc<PendingClient>);
@@ -27,8 +30,8 @@ impl Entry {
 #[derive(Default)]
 pub(super) struct LaneConnections {
     entries: Vec<Entry>,
-    /// The changed CA certificates with which the entries were built.
-    certificates: Option<Arc<str>>,
+    /// That with which the entries were built.
+    trust: Trust,
     /// Whether the lane must keep its one connection, because its server is being verified.
     is_pinned: bool,
 }
@@ -54,12 +57,12 @@ impl LaneConnections {
     /// else the one with the fewest.
     pub fn select_connection(
         &mut self,
-        certificates: Option<Arc<str>>,
+        trust: Trust,
         stream_count: usize,
         open_connection: impl FnOnce() -> PendingClient,
     ) -> ConnectionLease {
-        if self.certificates != certificates && !self.is_pinned {
-            (self.entries, self.certificates) = (Vec::new(), certificates);
+        if self.trust != trust && !self.is_pinned {
+            (self.entries, self.trust) = (Vec::new(), trust);
         }
         let count_excess =
             |entry: &Entry| (entry.count_requests() + 1).saturating_sub(stream_count);

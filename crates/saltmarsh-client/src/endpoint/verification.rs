@@ -60,12 +60,23 @@ impl Endpoint {
         self.connections.lock()[Lane::Interactive as usize].has_verified_connection()
     }
 
-    pub(super) fn open_connection(&self, address: &Address) -> PendingClient {
+    /// Returns `None` if the server needs no proof of its address, as without a token or a session key.
+    pub(super) fn find_verifier(&self) -> Option<&SharedVerifier> {
+        let has_token = matches!(self.destination, Ok((_, Some(_))));
+        let verifier = self.verifier.as_ref();
+        verifier.filter(|_| has_token || self.find_sessions().is_some())
+    }
+
+    pub(super) fn open_connection(
+        &self,
+        address: &Address,
+        verifier: Option<&SharedVerifier>,
+    ) -> PendingClient {
         let build_client = |reconnection| {
             self.settings
                 .build_client(address, reconnection, self.stream_limit.clone())
         };
-        let Some(verifier) = self.verifier.clone() else {
+        let Some(verifier) = verifier.cloned() else {
             return wrap_client(build_client(Reconnection::OnDemand));
         };
         let (probe, client) = (self.build_probe(), build_client(Reconnection::Never));
@@ -123,7 +134,7 @@ impl Endpoint {
     ) -> Result<HttpClient, VerificationFailure> {
         let result = pending.await;
         let failure = result.as_ref().err();
-        if self.verifier.is_some() {
+        if self.find_verifier().is_some() {
             *self.proof_error.lock() = failure
                 .filter(|failure| failure.is_unproven)
                 .map(|failure| failure.error.clone());

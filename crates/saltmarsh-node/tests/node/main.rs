@@ -17,5 +17,6 @@ mod reads;
 mod recovery;
 mod references;
 mod rejections;
+mod sessions;
 mod submission;
 mod support;

@@ -116,7 +116,7 @@ async fn run_action(arguments: Arguments) -> Result<()> {
             let participant = resolve_participant(connection, *participant)?;
             let signer = match offline_key {
                 Some(location) => Participant::new(
-                    connection.build_client()?,
+                    connection.build_keyless_client()?,
                     participant.get_offline_signer(),
                     open_signer(location)?,
                 ),

@@ -199,7 +199,7 @@ fn signs_with_participant_authority_and_administration_keys_in_a_token() {
     };
     set_pin(PASSPHRASE);
 
-    let network = Network::start(1);
+    let network = Network::start_without_tokens(1);
     let run_command = |arguments: &str| run_with_passphrase(&network, PASSPHRASE, arguments);
     let [payments, authority, administration] =
         ["payments", "authority", "administration"].map(|label| {

@@ -27,6 +27,7 @@ mod restart_history;
 mod restart_records;
 mod runs;
 mod sdk;
+mod sessions;
 mod status;
 mod streams;
 mod support;

@@ -9,7 +9,6 @@ use axum::http::header::{AUTHORIZATION, HOST};
 use axum::http::uri::Authority;
 use saltmarsh_api::files::OPERATOR_TOKEN_FILE_NAME;
 use saltmarsh_api::{ErrorCode, paths};
-use saltmarsh_crypto::hash_bytes;
 
 use super::status_page;
 use crate::access::AccessScope;
@@ -25,6 +24,9 @@ const PUBLIC_PATHS: [&str; 5] = [
     paths::OPENAPI,
     paths::RESTARTS,
 ];
+/// A client needs these before it has a token. With one, it keeps its own share of resources.
+const HANDSHAKE_PATHS: [&str; 3] = [paths::TRANSITION, paths::SESSION_NONCE, paths::SESSIONS];
+const SUBMISSION_PATHS: [&str; 2] = [paths::BATCHES, paths::BATCH_STREAM];
 /// These show no payment data. Every other route is assumed to.
 const MONITORING_PATHS: [&str; 4] = [
     paths::METRICS,
@@ -47,9 +49,8 @@ pub struct ClientIdentity {
 
 /// Whether `request` is served without an access token, and without its rate limit.
 ///
-/// A client needs the transitions to authenticate a validator before it sends its token. One that
-/// has sent a valid token keeps its own share of resources. The whole chain is not public, because
-/// its genesis has the participants' balances. While no token is valid, a scrape learns only that.
+/// The whole transition chain is not public, because its genesis has the participants' balances.
+/// While no token is valid, a scrape learns only that.
 pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
     let route = request
         .extensions()
@@ -63,19 +64,14 @@ pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
         matches!(&client.access, Err(error) if error.code() == ErrorCode::NotReady);
     route.is_some_and(|route| {
         PUBLIC_PATHS.contains(&route)
-            || (route == paths::TRANSITION && !has_ledger_access)
+            || (HANDSHAKE_PATHS.contains(&route) && !has_ledger_access)
             || (route == paths::METRICS && has_invalid_tokens_file)
     }) || status_page::contains_path(request.uri().path())
 }
 
-pub fn read_credential(headers: &HeaderMap) -> Credential {
-    headers
-        .get(AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
-        .map_or(Credential::Anonymous, |(_, token)| {
-            Credential::Token(hash_bytes(token.trim().as_bytes()))
-        })
+pub fn read_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("Bearer").then(|| token.trim())
 }
 
 /// Returns the client's access, unless it may not use the route of `request` on its connection.
@@ -99,6 +95,9 @@ pub fn authorize_request(
             return Err(ApiError::new(ErrorCode::Unauthenticated, message));
         }
         AccessScope::Metrics => "an access token with the scope metrics cannot use this route",
+        AccessScope::Auditor if SUBMISSION_PATHS.contains(&request.uri().path()) => {
+            "an access token with the scope auditor cannot submit batches"
+        }
         _ if client.has_classical_key_exchange && config.require_hybrid_key_exchange => {
             "this route needs the TLS key exchange X25519MLKEM768, which the client must offer \
              first, unless api.require_hybrid_key_exchange is false"

@@ -8,7 +8,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use saltmarsh_api::{ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER};
+use saltmarsh_api::{ErrorResponse, FINALIZED_HEIGHT_HEADER};
 use saltmarsh_types::Height;
 
 use super::access::{ClientIdentity, authorize_request, is_public_request};
@@ -95,7 +95,7 @@ fn build_error_response(error: ErrorResponse) -> Response {
     if let Some(retry_after_ms) = error.retry_after_ms {
         headers.insert(RETRY_AFTER, retry_after_ms.div_ceil(1000).into());
     }
-    if error.code == ErrorCode::Unauthenticated {
+    if status == StatusCode::UNAUTHORIZED {
         headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
     (status, headers, Json(error)).into_response()

@@ -13,6 +13,7 @@ mod openapi;
 mod proofs;
 mod ranges;
 mod restarts;
+mod sessions;
 mod statement;
 mod status;
 mod status_page;
@@ -31,7 +32,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(super) use self::access::{ClientIdentity, read_credential};
+pub(super) use self::access::{ClientIdentity, read_bearer_token};
 pub(super) use self::streaming::KEEPALIVE_INTERVAL;
 use crate::api::error::ApiError;
 use crate::api::state::ApiState;
@@ -77,6 +78,8 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(ranges::get_feed_proof))
         .routes(routes!(ranges::get_statement_proof))
         .routes(routes!(proofs::build_bundle_proof))
+        .routes(routes!(sessions::get_session_nonce))
+        .routes(routes!(sessions::open_session))
         .routes(routes!(status::get_status))
         .routes(routes!(status::list_recent_blocks))
         .routes(routes!(status::get_participation))

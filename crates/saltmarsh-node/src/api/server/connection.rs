@@ -28,7 +28,7 @@ use super::credentials::SharedAcceptor;
 use super::metered_stream::{MeteredStream, ReadCredit};
 use super::request_body::RequestBody;
 use super::response_body::{ResponseBody, SendQueue};
-use crate::api::routes::{ClientIdentity, KEEPALIVE_INTERVAL, build_router, read_credential};
+use crate::api::routes::{ClientIdentity, KEEPALIVE_INTERVAL, build_router, read_bearer_token};
 use crate::api::state::ApiState;
 use crate::api::state::authenticator::Credential;
 use crate::api::state::connections::Connection;
@@ -157,9 +157,11 @@ impl ConnectionHandler {
         let service = service_fn(|mut request: Request<Incoming>| {
             credit.charge_request();
             send_queue.record_use();
-            let credential = read_credential(request.headers());
+            let credential = authenticator.parse_credential(read_bearer_token(request.headers()));
             let access = authenticator.authenticate(credential);
-            if let (Credential::Token(_), Ok((_, owner))) = (credential, &access) {
+            if let Ok((_, owner)) = &access
+                && credential != Credential::Anonymous
+            {
                 *last_valid_token.lock() = Some(credential);
                 credit.remove_anonymous_budget();
                 connection.record_authentication(*owner);

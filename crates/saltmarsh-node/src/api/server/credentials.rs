@@ -93,6 +93,9 @@ impl CredentialLoader {
         if let Err(error) = self.update_certificate() {
             tracing::error!(%error, "cannot reload the API certificate; the previous one stays in use");
         }
+        if self.api.authenticator.end_rotated_sessions() {
+            self.api.batch_waiters.wake_all_waiters();
+        }
         let mut status = self.api.node.monitor.lock();
         status.has_invalid_tokens_file = self.token_watch.has_failed;
         status.has_invalid_tls_files = self.tls_watch.has_failed;

@@ -15,6 +15,7 @@ use crate::api::state::authenticator::{Credential, RateExcess};
 use crate::api::state::capacity::{Capacity, Permit};
 use crate::api::state::owner::Owner;
 use crate::api::state::worker_pool::JobClass;
+use crate::clock::read_clocks;
 use crate::state::NodeState;
 
 #[derive(Clone, FromRequestParts)]
@@ -51,15 +52,15 @@ impl RequestContext {
 
     pub fn authorize_operator(&self) -> ApiResult<()> {
         self.check_scope(
-            |scope| scope == AccessScope::Operator,
-            "this request needs an operator's access token",
+            AccessScope::includes_all_participants,
+            "this request needs an operator's or auditor's access token",
         )
     }
 
     pub fn authorize_metrics(&self) -> ApiResult<()> {
         self.check_scope(
-            |scope| matches!(scope, AccessScope::Operator | AccessScope::Metrics),
-            "this request needs an access token with the scope metrics or operator",
+            |scope| scope == AccessScope::Metrics || scope.includes_all_participants(),
+            "this request needs an access token with the scope metrics, auditor or operator",
         )
     }
 
@@ -74,11 +75,15 @@ impl RequestContext {
         }
     }
 
-    /// Fails if the access token was revoked or changed its scope during the request.
+    /// Fails if the access token was revoked or changed its scope during the request. A submission
+    /// outlives its session's hour, because it learns only the results of the batches that it sends.
     pub fn revalidate_credential(&self) -> ApiResult<()> {
         let Some((credential, _)) = self.access else {
             return Ok(());
         };
+        if let (Credential::Session(session), false) = (credential, self.is_submission) {
+            session.check_lifetime(read_clocks().monotonic)?;
+        }
         let (current_scope, _) = self.api.authenticator.authenticate(credential)?;
         self.check_scope(
             |scope| scope == current_scope,

@@ -46,6 +46,12 @@ impl AddressSigner {
         }
     }
 
+    /// Returns the validator's `api_url` in the latest set, if it is a member.
+    pub fn find_api_url(&self, node: &NodeState) -> Option<String> {
+        let set = (self.get_latest_set)();
+        Some(set.find_member(node.own_id)?.api_url.clone())
+    }
+
     /// Signs with the key of `key_digest`, or else with that of the latest set. Returns `None` if
     /// the validator lacks that key or is no member. It may read the key directory.
     pub fn sign_address(

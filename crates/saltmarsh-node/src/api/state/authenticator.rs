@@ -1,13 +1,15 @@
-//! Checks access tokens and request rates.
+//! Checks access tokens, sessions and request rates.
 
 use std::collections::BTreeMap;
 
 use parking_lot::{Mutex, RwLock};
 use saltmarsh_api::ErrorCode;
-use saltmarsh_crypto::Digest;
+use saltmarsh_crypto::{Digest, hash_bytes};
+use saltmarsh_ledger::LedgerReader;
 use saltmarsh_types::{RateLimit, TokenBucket};
 
 use super::owner::Owner;
+use super::sessions::{Session, Sessions, build_expiry_error, is_session_token};
 use crate::access::{AccessScope, AccessTokens, TokenIndex};
 use crate::api::error::{ApiError, ApiResult};
 use crate::clock::read_clocks;
@@ -15,10 +17,13 @@ use crate::config::ApiConfig;
 use crate::error::Result;
 
 /// What identifies a client.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Credential {
     /// The SHA-256 digest of an access token.
     Token(Digest),
+    Session(Session),
+    /// The token of a session that is too old, or that this process has not opened.
+    ExpiredSession,
     /// The request has no access token.
     Anonymous,
 }
@@ -34,16 +39,20 @@ pub struct Authenticator {
     tokens: RwLock<Option<TokenIndex>>,
     /// Set without `api.access_tokens_file`, in which case the API listens only on loopback.
     has_anonymous_monitoring: bool,
-    /// One entry per valid credential that was used.
-    limiters: Mutex<BTreeMap<Credential, TokenBucket>>,
+    pub sessions: Sessions,
+    ledger: LedgerReader,
+    /// One entry per token that was used, and one for all sessions of a participant.
+    limiters: Mutex<BTreeMap<Owner, TokenBucket>>,
     max_requests_per_s: u32,
 }
 
 impl Authenticator {
-    pub fn new(config: &ApiConfig) -> Self {
+    pub fn new(config: &ApiConfig, ledger: LedgerReader) -> Self {
         Self {
             tokens: RwLock::default(),
             has_anonymous_monitoring: config.access_tokens_file.is_none(),
+            sessions: Sessions::new(),
+            ledger,
             limiters: Mutex::default(),
             max_requests_per_s: config.max_requests_per_s,
         }
@@ -56,10 +65,42 @@ impl Authenticator {
         loaded_tokens.map(drop)
     }
 
-    /// Returns what `credential` may see now, and whose resources its requests use.
+    /// Returns the credential of a new request with the bearer `token`.
+    pub fn parse_credential(&self, token: Option<&str>) -> Credential {
+        match token {
+            None => Credential::Anonymous,
+            Some(token) if is_session_token(token) => {
+                let (session, now) = (self.sessions.parse_token(token), read_clocks().monotonic);
+                let session = session.filter(|session| session.check_lifetime(now).is_ok());
+                session.map_or(Credential::ExpiredSession, Credential::Session)
+            }
+            Some(token) => Credential::Token(hash_bytes(token.as_bytes())),
+        }
+    }
+
+    /// Returns whether any session has ended, because its key is no longer registered.
+    pub fn end_rotated_sessions(&self) -> bool {
+        let state = self.ledger.get_state();
+        self.sessions
+            .remove_rotated_keys(|signer| state.get_public_key(signer))
+    }
+
+    /// Returns what `credential` may see now, and whose resources its requests use. It ignores a
+    /// session's lifetime.
     pub fn authenticate(&self, credential: Credential) -> ApiResult<(AccessScope, Owner)> {
         let digest = match credential {
             Credential::Token(digest) => digest,
+            Credential::Session(session) => {
+                let (state, signer) = (self.ledger.get_state(), session.signer);
+                self.sessions
+                    .check_key(session, state.get_public_key(signer))?;
+                let owner = Owner::Participant(signer.get_feed());
+                return Ok((AccessScope::Participant(signer), owner));
+            }
+            Credential::ExpiredSession => {
+                let reason = "it is an hour old, or this process has not opened it";
+                return Err(build_expiry_error(reason));
+            }
             Credential::Anonymous if self.has_anonymous_monitoring => {
                 return Ok((AccessScope::Metrics, Owner::Anonymous));
             }
@@ -89,9 +130,14 @@ impl Authenticator {
         request_count: usize,
     ) -> Result<(), RateExcess> {
         let (now, rate) = (read_clocks().monotonic, self.max_requests_per_s.into());
+        let owner = match credential {
+            Credential::Token(digest) => Owner::Token(digest),
+            Credential::Session(session) => Owner::Participant(session.signer.get_feed()),
+            Credential::ExpiredSession | Credential::Anonymous => Owner::Anonymous,
+        };
         let mut limiters = self.limiters.lock();
         let limiter = limiters
-            .entry(credential)
+            .entry(owner)
             .or_insert(TokenBucket::new(RateLimit::new(rate, rate)));
         let permitted_count = limiter.count_tokens(now).min(request_count);
         limiter.consume_tokens(permitted_count, now);

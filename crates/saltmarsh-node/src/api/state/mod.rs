@@ -14,6 +14,7 @@ mod gap_cache;
 pub mod owner;
 pub mod proof_cache;
 mod response_turns;
+pub mod sessions;
 pub mod shared_transitions;
 pub mod worker_pool;
 
@@ -128,7 +129,7 @@ impl ApiState {
             },
             archive,
             restart_history: node.history.restart_history().to_bytes().into(),
-            authenticator: Authenticator::new(config),
+            authenticator: Authenticator::new(config, node.services.ledger.clone()),
             address_signer: AddressSigner::new(get_latest_set),
             proof_cache: ProofCache::new(),
             balance_cache: BalanceCache::default(),

@@ -6,7 +6,7 @@ use saltmarsh_types::{Digest, ParticipantId};
 pub enum Owner {
     /// All clients that are not authenticated.
     Anonymous,
-    /// All tokens of one participant.
+    /// All tokens and sessions of one participant.
     Participant(ParticipantId),
     /// Any other token, by its digest.
     Token(Digest),
