@@ -114,6 +114,17 @@ An undecided import now causes a rollback, and every rollback removes the undeci
 
 The cost is a gap without any reversal, because a valid payment in such a block is removed too. An operator who accepts that gap must check its references elsewhere.
 
+## A sixth review
+
+Two reasoned leads were real. The tests are in `mixed_records.rs`, and both failed before their change. A third, for an undecided payment in a record of release 0.3.0, passed at once.
+
+| Sequence | Result | Test |
+|---|---|---|
+| A record of release 0.3.0 has a reversed payment whose header is lost, and a later one of the current chain. | The later one covered it, by a rule that was meant for imports. It stayed settled. | `reports_no_reversed_payment_whose_header_is_lost_from_a_record_without_anchors` |
+| Block time is constant, and another process removes a reversed import between a lookup and its proof. | The proof found no payment to compare, and so no difference. The lookup returned the import. | `reports_no_reversed_import_that_is_removed_during_its_proof_while_block_time_is_constant` |
+
+That rule is deleted, so a lost header of an import causes a gap too. An ambiguous block without a payment in the record is undecided.
+
 ## The failure of a test under load
 
 `reports_no_reversed_payment_as_settled_after_its_header_is_lost` failed once, because the outbox paid the reversed reference instead of refusing.

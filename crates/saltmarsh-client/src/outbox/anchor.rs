@@ -118,7 +118,7 @@ pub(super) struct Comparison {
     /// The anchors without a digest whose block on the chain has their time, but also that of its
     /// parent. While block time is constant, both chains have such a block.
     pub ambiguous: BTreeSet<Anchor>,
-    /// The ambiguous anchors that no payment can decide, because their blocks are pruned.
+    /// The ambiguous anchors that no payment can decide, because their blocks are pruned or the record has none.
     pub undecided: BTreeSet<Anchor>,
     /// The height of the highest anchor whose digest the chain has.
     pub matched_height: Height,
@@ -142,29 +142,15 @@ impl Comparison {
         client.raise_min_height(height);
         self.reversed
             .extend(anchors.extract_if(.., |anchor| anchor.height > height));
-        let (mut chunk_size, mut has_compared_payment) = (MAX_ANCHORS_PER_PROOF, false);
-        let restarts = client.shared.finality.get_restart_history();
+        let mut chunk_size = MAX_ANCHORS_PER_PROOF;
         while !anchors.is_empty() {
             let start_index = anchors.len() - count_chunk_anchors(&anchors).min(chunk_size);
             let chunk = &anchors[start_index..];
             match self.add_chunk(client, chunk).await {
-                Ok(()) => {
-                    has_compared_payment |= !chunk.iter().all(Anchor::has_digest);
-                    anchors.truncate(start_index);
-                }
+                Ok(()) => anchors.truncate(start_index),
                 Err(error) if error.code() != Some(ErrorCode::HistoryPruned) => return Err(error),
                 // A lost header must not keep the higher anchors from being compared.
                 Err(_) if chunk.len() > 1 => chunk_size = chunk.len() / 2,
-                // Without their headers, the earlier payments of an import share the result of its last
-                // one, unless a restart can have reversed them.
-                Err(_)
-                    if has_compared_payment
-                        && self.reversed.is_empty()
-                        && restarts.find_record_at(chunk[0].height).is_none()
-                        && !anchors.iter().any(Anchor::has_digest) =>
-                {
-                    break;
-                }
                 Err(error) => {
                     self.lost_height = self.lost_height.max(chunk[0].height);
                     return Err(error);

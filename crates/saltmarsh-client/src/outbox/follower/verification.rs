@@ -123,6 +123,8 @@ impl Follower {
         if anchors.is_empty() {
             return Ok(());
         }
+        // Another process can have removed the payments of an anchor since the caller's lookup.
+        let mut empty_blocks = anchors.clone();
         let listing = self.access_history(move |history, log_start| {
             let (min_height, mut payments) =
                 (anchors.first().map(|anchor| anchor.height), Vec::new());
@@ -136,6 +138,10 @@ impl Follower {
             Ok(payments)
         });
         let payments = listing.await?;
+        for found in &payments {
+            empty_blocks.remove(&found.into());
+        }
+        comparison.undecided.append(&mut empty_blocks);
         for block in payments.chunk_by(|left, right| left.height() == right.height()) {
             match self.list_block_transfers(block[0].height()).await {
                 Ok(transfers) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use http_body_util::Full;
 use saltmarsh_api::paths;
 use saltmarsh_client::outbox::{ContentQuery, OutboxError};
-use saltmarsh_types::{Encode, Height};
+use saltmarsh_types::{Encode, Height, RestartHistory};
 
 use super::omission::{forward_request, serve_pruned_history, start_proxies};
 use super::restarts::{NO_HEIGHTS, open_with_history, sign_restart};
@@ -117,21 +117,21 @@ async fn reverse_two_chains(network: &mut Network) {
     copy_directory(network, "backup", DATA_DIRECTORY);
 }
 
-async fn open_with_config(network: &Network, config: &str) -> Outbox {
+async fn open_with_config(network: &Network, host_name: &str, config: &str) -> Outbox {
     let config_path = network.get_path("proxy.toml");
     fs::write(&config_path, config).unwrap();
     let participant = Participant::from_config_file(config_path).unwrap();
-    let options = build_options(network.get_path("host"));
+    let options = build_options(network.get_path(host_name));
     Outbox::open(participant, options).await.unwrap()
 }
 
-async fn open_with_pruned_history(network: &Network) -> Outbox {
+async fn open_with_pruned_history(network: &Network, host_name: &str) -> Outbox {
     let client = load_participant(network, 0).client().clone();
     let first_height = client.get_finalized_height().await.unwrap();
     let config = start_proxies(network, move |_, url, request| {
         serve_pruned_history(url, request, first_height)
     });
-    open_with_config(network, &config.await).await
+    open_with_config(network, host_name, &config.await).await
 }
 
 async fn assert_reversed_payment_is_paid(network: &Network, outbox: &Outbox) {
@@ -239,7 +239,7 @@ async fn create_query_fixture() -> QueryFixture {
             forward_request(url, request, false)
         }
     });
-    let outbox = open_with_config(&network, &config.await).await;
+    let outbox = open_with_config(&network, "host", &config.await).await;
     let query = ContentQuery {
         content: reversed.payment.content(),
         is_derived_only: false,
@@ -315,7 +315,7 @@ async fn removes_a_pruned_payment_from_a_record_of_two_chains_while_block_time_i
     start_with_constant_block_time(&mut network);
     let backup = reverse_recorded_payment(&mut network, 0).await;
     close_into_backup(&network, &backup).await;
-    let outbox = open_with_pruned_history(&network).await;
+    let outbox = open_with_pruned_history(&network, "host").await;
     let reference = build_payment(0).reference;
     assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
 }
@@ -342,7 +342,7 @@ async fn removes_a_pruned_payment_below_a_restart_while_block_time_is_constant()
             }
         }
     });
-    let outbox = open_with_config(&network, &config.await).await;
+    let outbox = open_with_config(&network, "host", &config.await).await;
     let reference = build_payment(0).reference;
     assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
 }
@@ -363,7 +363,7 @@ async fn does_not_repeat_a_pruned_import_after_a_reversal_while_block_time_is_co
     let reversed_height = client.get_finalized_height().await.unwrap();
     copy_directory(&mut network, "backup", DATA_DIRECTORY);
     wait_for_height(&network, reversed_height);
-    let outbox = open_with_pruned_history(&network).await;
+    let outbox = open_with_pruned_history(&network, "host").await;
     let gap_end = imported.height();
     let result = outbox.send_payment(imported.payment).await;
     assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
@@ -379,11 +379,81 @@ async fn removes_a_reversed_import_whose_block_is_pruned_while_block_time_is_con
     let reversed = pay_without_reference(&network, 0).await;
     copy_directory(&mut network, "backup", DATA_DIRECTORY);
     wait_for_height(&network, reversed.height().0 + 2);
-    let outbox = open_with_pruned_history(&network).await;
+    let outbox = open_with_pruned_history(&network, "host").await;
     outbox.import_payments(vec![reversed]).await.unwrap();
     let reference = reversed.payment.reference;
     assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
     let gap_end = reversed.height();
     let result = outbox.send_payment(reversed.payment).await;
     assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
+}
+
+/// The record of release 0.3.0 has a reversed payment, and the chain has a pruned one in its stead.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn removes_a_pruned_payment_from_a_record_without_anchors_while_block_time_is_constant() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V4);
+    start_with_constant_block_time(&mut network);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let height = network.get_json(&format_transfer(0))["height"].clone();
+    remove_anchors(&network);
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let gap_end = pay_without_guard(&network, 1).await.cursor.height;
+    wait_for_height(&network, height);
+    add_blocks(&network, 2).await;
+    let outbox = open_with_pruned_history(&network, STATE_DIRECTORY).await;
+    let reference = build_payment(0).reference;
+    assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
+    let result = outbox.send_payment(build_payment(1)).await;
+    assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
+}
+
+/// Release 0.3.0 has continued the record on the new chain, so its last payment covers no earlier one.
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_no_reversed_payment_whose_header_is_lost_from_a_record_without_anchors() {
+    let mut network = start_network(1, ProtocolVersion::V4);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let height = network.get_json(&format_transfer(0))["height"].as_u64();
+    let gap_end = Height(height.unwrap());
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, gap_end.0 + 2);
+    let receipts = pay_numbers(&open_outbox(&network, "other").await, 1..2).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.import_payments(receipts).await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    remove_anchors(&network);
+    let (history, lost_heights) = (RestartHistory::default(), Height(1)..gap_end.next());
+    let outbox = open_with_history(&network, STATE_DIRECTORY, &history, lost_heights).await;
+    let result = outbox.send_payment(build_payment(0)).await;
+    assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
+}
+
+/// Another process removes the import after the lookup, so the record has no payment to compare.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn reports_no_reversed_import_that_is_removed_during_its_proof_while_block_time_is_constant()
+{
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let reversed = pay_without_reference(&network, 0).await;
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, reversed.height().0 + 2);
+    let (other, reference) = (
+        open_outbox(&network, "host").await,
+        reversed.payment.reference,
+    );
+    other.import_payments(vec![reversed]).await.unwrap();
+    let config = start_proxies(&network, move |_, url, request| {
+        let other = other.clone();
+        async move {
+            if request.uri().path().starts_with("/v1/proofs") {
+                assert_eq!(other.has_recorded_payment(reference).await, Ok(false));
+            }
+            forward_request(url, request, false).await
+        }
+    });
+    let outbox = open_with_config(&network, "host", &config.await).await;
+    assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
 }

@@ -384,7 +384,7 @@ async fn one_validator_cannot_fail_the_status_command() {
 }
 
 #[tokio::test]
-async fn accepts_an_import_whose_earlier_headers_are_lost() {
+async fn an_import_whose_header_is_lost_causes_a_gap() {
     let network = start_network(1, ProtocolVersion::V3);
     let mut payments = Vec::new();
     for number in 0..2 {
@@ -409,13 +409,23 @@ async fn accepts_an_import_whose_earlier_headers_are_lost() {
         .await
     };
     let participant = connect_through_handler(&network, 1, lose_header).await;
-    let outbox = Outbox::open(participant, build_options(network.get_path("host")))
+    let (height, mut options) = (
+        payments[0].height(),
+        build_options(network.get_path("host")),
+    );
+    let outbox = Outbox::open(participant.clone(), options.clone())
         .await
         .unwrap();
     outbox.import_payments(payments.clone()).await.unwrap();
     let references = Vec::from_iter(payments.iter().map(|paid| paid.payment.reference));
-    let expected = Vec::from_iter(payments.into_iter().map(Some));
-    assert_eq!(outbox.find_payments(&references).await, Ok(expected));
+    let result = outbox.find_payments(&references).await;
+    assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end: height }));
+    options.accepted_pruned_height = Some(height);
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let result = outbox.find_payments(&references[..1]).await;
+    assert_eq!(result, Err(OutboxError::UncertainResult { height }));
+    let result = outbox.find_payments(&references[1..]).await;
+    assert_eq!(result, Ok(vec![Some(payments[1])]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
