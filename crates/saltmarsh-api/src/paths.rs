@@ -65,6 +65,8 @@ pub const BLOCK_PROOF: &str = "/v1/proofs/blocks/{height}";
 pub const BALANCE_PROOF: &str = "/v1/proofs/balances/{account}";
 /// `ProofQuery`; returns a range proof of the balance after the block at `height`.
 pub const PAST_BALANCE_PROOF: &str = "/v1/proofs/balances/{account}/{height}";
+/// `ProofQuery`; returns a range proof with only the latest head of a participant's feed.
+pub const HEAD_PROOF: &str = "/v1/proofs/heads/{participant}";
 /// `RangeQuery`; returns a range proof of one page of a participant's feed.
 pub const FEED_PROOF: &str = "/v1/proofs/feeds/{participant}";
 /// `RangeQuery`; returns a range proof of one page of an account's statement.

@@ -244,6 +244,15 @@ impl Feed {
             .get(required_count - 1)
             .map(|(validator, page)| (*validator, page.next_cursor))
             .expect("the demand includes required_count pages");
+        // Only a proven page may advance within protocol version 5.
+        let first_proven_cursor = self
+            .find_provable_feed()
+            .and(client.find_first_proven_cursor());
+        let next_cursor = next_cursor.min(
+            first_proven_cursor
+                .unwrap_or(next_cursor)
+                .max(options.cursor),
+        );
         self.short_page_source = (pages.len() == 1 && next_cursor < end_cursor)
             .then_some(policy.preferred.unwrap_or(source))
             .filter(|_| pages[0].1.entries.len() < MAX_PAGE_ENTRIES as usize);

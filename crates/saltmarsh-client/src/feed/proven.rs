@@ -54,16 +54,22 @@ impl ProvenSources {
 }
 
 impl Feed {
-    /// Returns the participant whose proven feed has the next entries. A search by reference is faster
-    /// with the validators' index.
-    pub(super) fn find_proven_feed(&self) -> Option<ParticipantId> {
+    /// Returns the participant whose proven feed has the entries of protocol version 5. A search by
+    /// reference is faster with the validators' index.
+    pub(super) fn find_provable_feed(&self) -> Option<ParticipantId> {
         let options = &self.options;
         let is_provable = self.client.shared.options.verify_proofs
-            && options.reference.or(options.original_reference).is_none()
-            && self.client.find_first_proven_cursor()? <= options.cursor;
+            && options.reference.or(options.original_reference).is_none();
         options
             .participant
             .filter(|participant| is_provable && participant.get_feed() == *participant)
+    }
+
+    /// Returns the participant whose proven feed has the next entries.
+    pub(super) fn find_proven_feed(&self) -> Option<ParticipantId> {
+        let first_cursor = self.client.find_first_proven_cursor()?;
+        self.find_provable_feed()
+            .filter(|_| first_cursor <= self.options.cursor)
     }
 
     pub(super) async fn fill_proven_buffer(

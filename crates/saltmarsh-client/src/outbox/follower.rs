@@ -1,9 +1,12 @@
 //! Brings the history up to date with the chain.
 //!
-//! A feed entry is proven, but a validator can omit one. Since protocol version 3, the length of
-//! the reference log reveals that, so one validator's feed suffices. Earlier blocks, and the range
-//! of an omission, are read from `confirmation_count` validators.
+//! Since protocol version 5, one server proves each step. A page shows that it omits nothing, and a head
+//! shows that the reference log has no other entries than those in the history.
+//!
+//! Before, a validator can omit a feed entry. Since version 3, the stated length of the reference log
+//! reveals that. Earlier blocks, and the range of an omission, are read from `confirmation_count` validators.
 
+mod log_end;
 mod queries;
 mod repair;
 mod restarts;
@@ -14,17 +17,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use saltmarsh_api::{Cursor, ErrorCode, FeedEntry, ReadQuery, ReferenceLogResponse, paths};
+use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
 use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
 use tokio::time::Instant;
 
-use super::anchor::{Anchor, build_policy, read_latest_height};
+use super::anchor::{Anchor, read_latest_height};
 use super::database::run_blocking;
 use super::error::OutboxError;
 use super::history::{History, Lookup};
 use super::payment::PaymentReceipt;
 use super::scan::LogEnd;
-use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
+use crate::{Client, ClientError, Feed, FeedOptions};
 
 /// The number of payments in memory that causes a write to the record.
 pub(super) const FLUSH_PAYMENT_COUNT: usize = 1 << 14;
@@ -171,9 +174,16 @@ impl Follower {
         self.access_history(History::save_payments).await
     }
 
-    async fn complete_by_count(&self, end: Guard) -> Result<bool, OutboxError> {
-        self.access_history(move |history, log_start| history.complete_by_count(end, log_start))
-            .await
+    async fn complete_by_count(&self, end: LogEnd) -> Result<bool, OutboxError> {
+        let is_proven = self.has_heads() && end.is_confirmed;
+        self.access_history(move |history, log_start| {
+            let is_complete = history.complete_by_count(end.guard, log_start)?;
+            if is_complete && is_proven {
+                history.add_payments(&[], Some(end.guard));
+            }
+            Ok(is_complete)
+        })
+        .await
     }
 
     /// Whether `lookup` searched every block up to `height`, so that a batch may rely on it.
@@ -226,7 +236,7 @@ impl Follower {
         } else {
             self.read_feed(log_start.previous(), FeedSource::Merged)
                 .await?;
-            self.complete_log(target, state).await?
+            self.complete_log(target, current.guard, state).await?
         };
         if target == SyncTarget::ConfirmedLatest {
             let update = self.access_history(move |history, _| {
@@ -255,15 +265,16 @@ impl Follower {
     async fn complete_log(
         &self,
         target: SyncTarget,
+        position: Guard,
         state: &mut SyncState,
     ) -> Result<Guard, OutboxError> {
         let is_rejected = matches!(target, SyncTarget::Repair(_));
-        if !is_rejected && let Some(end) = self.follow_log(target).await? {
+        if !is_rejected && let Some(end) = self.follow_log(target, position).await? {
             return Ok(end);
         }
         let end = self.confirm_log_end().await?;
         self.read_feed(end.last_height, FeedSource::Shared).await?;
-        if !is_rejected && self.complete_by_count(end.guard).await? {
+        if !is_rejected && self.complete_by_count(end).await? {
             return Ok(end.guard);
         }
         let position = self.repair_log(end).await?;
@@ -286,43 +297,48 @@ impl Follower {
         Ok(())
     }
 
+    /// Returns an end of the log that is recent enough for `target`. The history is at `position`.
+    async fn find_log_end(
+        &self,
+        target: SyncTarget,
+        position: Guard,
+    ) -> Result<LogEnd, ClientError> {
+        if !self.has_heads() {
+            return self
+                .read_log_end(target == SyncTarget::ConfirmedLatest)
+                .await;
+        }
+        let (min_height, certified) = match target {
+            SyncTarget::Height(height) => (height, None),
+            SyncTarget::Latest(_) => {
+                // While this outbox pays, its acknowledgements bring the certificates.
+                let latest = self.client.shared.finality.get_latest_finalization();
+                (
+                    Height(0),
+                    latest.filter(|latest| latest.header().height > position.height),
+                )
+            }
+            _ => (self.client.confirm_finalized_height().await?, None),
+        };
+        self.prove_log_end(min_height, certified).await
+    }
+
     /// Returns the end of the reference log, if the history then has as many payments.
-    async fn follow_log(&self, target: SyncTarget) -> Result<Option<Guard>, OutboxError> {
-        let end = self
-            .read_log_end(target == SyncTarget::ConfirmedLatest)
-            .await?;
+    async fn follow_log(
+        &self,
+        target: SyncTarget,
+        position: Guard,
+    ) -> Result<Option<Guard>, OutboxError> {
+        let end = self.find_log_end(target, position).await?;
         let started_at = Instant::now();
-        while !self.complete_by_count(end.guard).await? {
+        while !self.complete_by_count(end).await? {
             if !matches!(target, SyncTarget::Latest(timeout) if started_at.elapsed() < timeout) {
                 self.read_feed(end.last_height, FeedSource::Shared).await?;
-                return Ok(self
-                    .complete_by_count(end.guard)
-                    .await?
-                    .then_some(end.guard));
+                return Ok(self.complete_by_count(end).await?.then_some(end.guard));
             }
             tokio::time::sleep(COUNT_POLL_INTERVAL).await;
         }
         Ok(Some(end.guard))
-    }
-
-    /// Whether the client has `confirmation_count` honest endpoints, whichever validators are faulty.
-    fn can_outvote_faults(&self) -> bool {
-        let client = &self.client;
-        client.list_confirming_validators().len() >= 2 * client.get_confirmation_count() - 1
-    }
-
-    /// Like [`Self::read_log_end`], but an overstated count is outvoted if the client has enough
-    /// endpoints. Otherwise it would cause one repair after the other.
-    async fn confirm_log_end(&self) -> Result<LogEnd, ClientError> {
-        match self.can_outvote_faults() {
-            true => self.read_confirmed_end().await,
-            false => self.read_log_end(true).await,
-        }
-    }
-
-    async fn read_confirmed_end(&self) -> Result<LogEnd, ClientError> {
-        let log = self.client.get_reference_log(self.signer).await?;
-        Ok(build_log_end(&log, log.finalized_height, true))
     }
 
     fn list_own_payments(&self, entries: &[FeedEntry]) -> Vec<PaymentReceipt> {
@@ -373,7 +389,7 @@ impl Follower {
             }
             open_feed.take_if(|feed| feed.cursor().height != start_height.next());
             let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
-            let (entries, next_height) = match feed.next_page(false).await {
+            let (entries, next_height) = match feed.next_final_page().await {
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     let next_height = skip_pruned_blocks(feed, error).await?;
@@ -418,45 +434,6 @@ impl Follower {
             })
         })
         .await
-    }
-
-    /// Returns the longest stated end of the log at a verified height.
-    async fn read_log_end(&self, should_confirm: bool) -> Result<LogEnd, ClientError> {
-        let (client, min_height) = (&self.client, self.client.get_read_height());
-        let request = Request::new(
-            paths::REFERENCE_LOG,
-            &[&self.signer],
-            ReadQuery { min_height },
-        );
-        let check_response = |response: Response| async move {
-            let log: ReferenceLogResponse = response.parse_json()?;
-            // Verifying `finalized_height` itself would often download another certificate.
-            let height = log
-                .finalized_height
-                .min(client.min_height())
-                .max(log.last_height);
-            client.accept_height(height, min_height, &response).await?;
-            Ok(build_log_end(&log, height, false))
-        };
-        let policy = build_policy(should_confirm);
-        let ends = client
-            .collect_responses(&request, policy, check_response)
-            .await?;
-        Ok(ends
-            .into_iter()
-            .max_by_key(|end| end.guard.reference_count)
-            .unwrap_or_default())
-    }
-}
-
-fn build_log_end(log: &ReferenceLogResponse, height: Height, is_confirmed: bool) -> LogEnd {
-    LogEnd {
-        guard: Guard {
-            height,
-            reference_count: log.reference_count,
-        },
-        last_height: log.last_height,
-        is_confirmed,
     }
 }
 

@@ -97,7 +97,7 @@ struct View {
     /// `blocks` has every payment above this height, up to `complete_height`.
     base_height: Height,
     complete_height: Height,
-    /// The last guard that the chain accepted.
+    /// The highest position that the chain has accepted as a guard, or that a head proves.
     accepted_guard: Guard,
     /// The last end of the log that several validators have stated.
     confirmed_end: Guard,
@@ -231,7 +231,11 @@ impl History {
     /// `payments` are verified, and `accepted_guard` is that of the batch in which they executed.
     pub fn add_payments(&self, payments: &[PaymentReceipt], accepted_guard: Option<Guard>) {
         let mut view = self.view.lock();
-        view.accepted_guard = accepted_guard.unwrap_or(view.accepted_guard);
+        if let Some(guard) =
+            accepted_guard.filter(|guard| guard.height >= view.accepted_guard.height)
+        {
+            view.accepted_guard = guard;
+        }
         for payment in payments {
             let payment = PaymentReceipt {
                 is_repeated: true,

@@ -14,13 +14,13 @@ use saltmarsh_types::{Guard, Height};
 
 use super::record::Progress;
 
-/// The end of the participant's reference log, as the validators state it.
+/// The end of the participant's reference log.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct LogEnd {
     pub guard: Guard,
     /// The height of the last entry.
     pub last_height: Height,
-    /// Whether `confirmation_count` validators agree on it.
+    /// Whether a head proves it, or `confirmation_count` validators agree on it.
     pub is_confirmed: bool,
 }
 

@@ -98,7 +98,7 @@ impl Follower {
             pruned_height,
         };
         while feed.cursor().height <= end_height {
-            match feed.next_page(false).await {
+            match feed.next_final_page().await {
                 Ok(entries) => {
                     let payments = self.list_payments_until(&entries, end_height);
                     (scan.cursors).extend(payments.iter().map(|found| found.receipt.cursor));

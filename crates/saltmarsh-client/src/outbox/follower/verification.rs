@@ -183,7 +183,7 @@ impl Follower {
         });
         let mut transfers = BTreeMap::new();
         while feed.cursor().height <= height {
-            for entry in feed.next_page(false).await? {
+            for entry in feed.next_final_page().await? {
                 let key = BatchKey {
                     id: entry.batch_id,
                     participant: entry.participant,

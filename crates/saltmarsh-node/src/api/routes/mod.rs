@@ -75,6 +75,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(proofs::get_block_proof))
         .routes(routes!(proofs::get_balance_proof))
         .routes(routes!(ranges::get_past_balance_proof))
+        .routes(routes!(ranges::get_head_proof))
         .routes(routes!(ranges::get_feed_proof))
         .routes(routes!(ranges::get_statement_proof))
         .routes(routes!(proofs::build_bundle_proof))

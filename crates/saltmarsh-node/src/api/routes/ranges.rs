@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use axum::response::Response;
 use saltmarsh_api::{ErrorCode, MAX_WAIT_MS, ProofQuery, RangeQuery, StatementQuery, paths};
-use saltmarsh_types::{AccountId, Cursor, Height, ParticipantId, RangeProof, RangeSubject};
+use saltmarsh_types::{
+    AccountId, Cursor, Height, ParticipantId, RangePage, RangeProof, RangeSubject,
+};
 use tokio::time::{Instant, timeout};
 
 use super::extract::{Binary, Path, Query};
@@ -12,7 +14,7 @@ use super::statement::{check_bounds, resolve_range};
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
 use crate::api::services::history::{ChainReader, authorize_signer};
-use crate::api::services::range::{RangeProver, RangeRequest};
+use crate::api::services::range::{RangeProver, RangeRequest, build_head_page};
 use crate::api::services::scan::check_page_limit;
 
 #[derive(utoipa::IntoResponses)]
@@ -62,6 +64,43 @@ pub(super) async fn get_past_balance_proof(
         ..RangeQuery::default()
     };
     serve_range(context, RangeSubject::Account(account), query).await
+}
+
+/// Proves the latest head of a feed, which has the length of its participant's reference log. The page
+/// is empty if the validator retains no head up to the certified block. It needs protocol version 5.
+#[utoipa::path(get, path = paths::HEAD_PROOF, responses(RangeResponse),
+    params(("participant" = u64, Path), ProofQuery))]
+pub(super) async fn get_head_proof(
+    context: RequestContext,
+    Path(participant): Path<ParticipantId>,
+    Query(query): Query<ProofQuery>,
+) -> ApiResult<Response> {
+    let min_height = query.min_height.max(query.certified_height);
+    context.wait_for_height(min_height).await?;
+    let scan = context.run_scan(Height(u64::MAX), move |reader| async move {
+        let (reader, _) = read_start(&reader.context, RangeSubject::Feed(participant))?;
+        let certified = reader.get_header(query.certified_height.unwrap_or(reader.height()))?;
+        let page = build_head_page(&reader, &certified, participant)?;
+        let has_certificate =
+            query.certified_height.is_some() || query.omit_certificate == Some(true);
+        build_response(&reader, page, has_certificate)
+    });
+    scan.await
+}
+
+/// With `has_certificate`, the client needs only `page`.
+fn build_response(
+    reader: &ChainReader,
+    page: RangePage,
+    has_certificate: bool,
+) -> ApiResult<Response> {
+    if has_certificate {
+        return reader.context.build_binary_response(&page);
+    }
+    reader.context.build_binary_response(&RangeProof {
+        finalization: (*reader.find_finalization(page.claims.certified_height)?).clone(),
+        pages: vec![page],
+    })
 }
 
 async fn serve_range(
@@ -117,13 +156,9 @@ async fn serve_range(
             prover.add_header(heights.end.min(reader.height()))?;
         }
         let page = prover.build_page().await?;
-        if query.certified_height.is_some() || query.omit_certificate == Some(true) {
-            return reader.context.build_binary_response(&page);
-        }
-        reader.context.build_binary_response(&RangeProof {
-            finalization: (*reader.find_finalization(certified.height)?).clone(),
-            pages: vec![page],
-        })
+        let has_certificate =
+            query.certified_height.is_some() || query.omit_certificate == Some(true);
+        build_response(&reader, page, has_certificate)
     });
     scan.await
 }

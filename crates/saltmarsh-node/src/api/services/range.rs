@@ -47,6 +47,54 @@ pub struct RangeProver<'a> {
     memory: Permit,
 }
 
+/// Returns a page that starts and ends after the latest head of `participant` under `certified`.
+pub fn build_head_page(
+    reader: &ChainReader,
+    certified: &Header,
+    participant: ParticipantId,
+) -> ApiResult<RangePage> {
+    let mut prover = Prover::new(reader, certified);
+    let head = claim_head(
+        reader,
+        certified,
+        &mut prover,
+        participant,
+        Cursor::default(),
+    )?;
+    Ok(RangePage {
+        claims: prover.build_claims(),
+        subject: RangeSubject::Feed(participant),
+        cursor: Cursor::from_height(
+            head.as_ref()
+                .map_or(certified.height, |head| head.height)
+                .next(),
+        ),
+        entries: Vec::new(),
+        head,
+    })
+}
+
+/// Returns the latest head of `participant` under `certified`, unless it precedes `min_end`.
+fn claim_head(
+    reader: &ChainReader,
+    certified: &Header,
+    prover: &mut Prover<'_>,
+    participant: ParticipantId,
+    min_end: Cursor,
+) -> ApiResult<Option<HeadClaim>> {
+    let is_useful = |height: Height| {
+        height <= certified.height && Cursor::from_height(height.next()) >= min_end
+    };
+    let blocks = reader.state().recent_heads().iter();
+    let head = blocks
+        .filter(|heads| is_useful(heads.height()))
+        .find_map(|heads| heads.build_claim(participant));
+    if let Some(head) = head.as_ref().filter(|head| head.height < certified.height) {
+        prover.add_block(head.height)?;
+    }
+    Ok(head)
+}
+
 impl<'a> RangeProver<'a> {
     pub fn new(
         reader: &'a ChainReader,
@@ -76,7 +124,14 @@ impl<'a> RangeProver<'a> {
         match self.add_entries().await {
             Ok(true) => match self.request.subject {
                 RangeSubject::Feed(participant) => {
-                    head = self.claim_head(participant)?;
+                    let min_end = self.get_min_end();
+                    head = claim_head(
+                        self.reader,
+                        self.certified,
+                        &mut self.prover,
+                        participant,
+                        min_end,
+                    )?;
                     if head.is_none() && self.request.end_height.is_some() {
                         let message =
                             format!("no head of {} follows the range yet", self.request.subject);
@@ -232,24 +287,5 @@ impl<'a> RangeProver<'a> {
             self.next_cursor
         );
         Err(ApiError::new(ErrorCode::CheckpointNotFound, message))
-    }
-
-    /// Returns the latest head of `participant` under the certified block, unless it precedes the page's end.
-    fn claim_head(&mut self, participant: ParticipantId) -> ApiResult<Option<HeadClaim>> {
-        let is_useful = |height: Height| {
-            height <= self.certified.height
-                && Cursor::from_height(height.next()) >= self.get_min_end()
-        };
-        let blocks = self.reader.state().recent_heads().iter();
-        let head = blocks
-            .filter(|heads| is_useful(heads.height()))
-            .find_map(|heads| heads.build_claim(participant));
-        if let Some(head) = head
-            .as_ref()
-            .filter(|head| head.height < self.certified.height)
-        {
-            self.prover.add_block(head.height)?;
-        }
-        Ok(head)
     }
 }

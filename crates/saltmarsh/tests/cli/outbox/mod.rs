@@ -9,6 +9,7 @@ mod mixed_records;
 mod old_records;
 pub mod omission;
 mod payments;
+mod proven_feed;
 mod queries;
 mod records;
 mod rejections;

@@ -56,7 +56,7 @@ async fn pay_groups(outbox: Outbox, load: Arc<Load>) -> Vec<PaymentReceipt> {
 }
 
 /// Returns the last height of version 4.
-fn upgrade_to_version_5(network: &Network) -> Height {
+pub fn upgrade_to_version_5(network: &Network) -> Height {
     let run_command = |arguments: &str| {
         let output = network.run_command(arguments);
         output.assert_result(0, "");
