@@ -11,7 +11,7 @@ use saltmarsh_crypto::prefetch::prefetch_range;
 
 use crate::control::Control;
 
-const HEADER_BYTES: usize = 4;
+pub(crate) const HEADER_BYTES: usize = 4;
 const CONTROL_FLAG: u32 = 1 << 31;
 const MAX_CONTROL_BYTES: usize = 256;
 

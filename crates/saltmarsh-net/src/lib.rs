@@ -14,6 +14,7 @@ mod congestion;
 mod connection;
 mod connector;
 mod control;
+mod delegation;
 mod error;
 mod frame;
 mod key;
@@ -25,16 +26,18 @@ mod shared;
 mod socket;
 mod statistics;
 mod transport;
+mod waker;
 
 pub use config::{
     DESCRIPTORS_PER_PEER, LaneConfig, MIN_PENDING_HANDSHAKES, Peer, PeerId, ResolveFn,
     TransportConfig,
 };
 pub use congestion::avoid_slow_start_after_idle;
+pub use delegation::LaneHandle;
 pub use error::TransportError;
 pub use key::{PUBLIC_KEY_BYTES, TransportKey};
-pub use lane::{Event, Lane, PeerDetails};
+pub use lane::{EncodedMessage, Event, Lane, PeerDetails};
 pub use saltmarsh_types::RateLimit;
-pub use shared::Waker;
 pub use statistics::{LaneStatistics, Statistics};
 pub use transport::{Lanes, Transport, start_transport};
+pub use waker::Waker;

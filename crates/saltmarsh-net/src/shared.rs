@@ -19,28 +19,8 @@ use crate::config::LaneKind;
 use crate::key_list::{Fingerprint, KeyList};
 use crate::lane::PeerMonitor;
 use crate::statistics::{Counter, LaneCounters};
-use crate::{Peer, PeerId, TransportKey};
-
-pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
-
-/// Makes the current or next [`crate::Lane::poll`] return.
-#[derive(Clone, Debug)]
-pub struct Waker(Arc<mio::Waker>);
-
-impl Waker {
-    pub(crate) fn new(poll: &Poll) -> io::Result<Self> {
-        Ok(Self(Arc::new(mio::Waker::new(
-            poll.registry(),
-            WAKER_TOKEN,
-        )?)))
-    }
-
-    pub fn wake(&self) {
-        if let Err(error) = self.0.wake() {
-            tracing::error!(%error, "cannot wake a transport thread");
-        }
-    }
-}
+use crate::waker::PollWaker;
+use crate::{Peer, PeerId, TransportKey, Waker};
 
 /// An authenticated connection on its way from the connector to a lane.
 pub(crate) struct Session {
@@ -96,21 +76,21 @@ impl LaneShared {
     pub fn new(poll: &Poll) -> io::Result<Self> {
         Ok(Self {
             updates: Mutex::default(),
-            waker: Waker::new(poll)?,
+            waker: Waker::new(PollWaker::new(poll)?),
             counters: LaneCounters::default(),
         })
     }
 
     pub fn publish_update(&self, peer: PeerId, session: Option<Box<Session>>) {
         let _superseded = self.updates.lock().insert(peer, session);
-        self.waker.wake();
+        self.waker.poll_waker().wake();
     }
 }
 
 pub(crate) struct Shared {
     pub lanes: [LaneShared; 3],
     pub commands: mpsc::Sender<Command>,
-    pub connector_waker: Waker,
+    pub connector_waker: PollWaker,
     /// Random, so that peers can tell two processes with the same keys apart.
     pub process_id: u64,
     pub key_list: Mutex<Arc<KeyList>>,
@@ -143,7 +123,7 @@ impl Shared {
 
     pub fn request_control(&self, peer: PeerId, request: ControlRequest) {
         self.control_requests.lock().insert((peer, request));
-        self.get_lane(LaneKind::Consensus).waker.wake();
+        self.get_lane(LaneKind::Consensus).waker.poll_waker().wake();
     }
 
     /// Returns `None` unless `peer` is suspended at `now`.

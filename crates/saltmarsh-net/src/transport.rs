@@ -16,9 +16,10 @@ use crate::key::generate_random_u64;
 use crate::key_list::KeyList;
 use crate::shared::{Command, LaneShared, Shared};
 use crate::statistics::Counter;
+use crate::waker::PollWaker;
 use crate::{
     Lane, Peer, PeerDetails, PeerId, Statistics, TransportConfig, TransportError, TransportKey,
-    Waker, socket,
+    socket,
 };
 
 const DUPLICATE_REPORT_LIFETIME: Duration = Duration::from_secs(10);
@@ -79,7 +80,7 @@ pub fn start_transport(mut config: TransportConfig) -> Result<(Transport, Lanes)
             LaneShared::new(&sync)?,
         ],
         commands,
-        connector_waker: Waker::new(&connector_poll)?,
+        connector_waker: PollWaker::new(&connector_poll)?,
         process_id: generate_random_u64(),
         key_list: Mutex::default(),
         key_list_version: AtomicU64::new(0),

@@ -9,7 +9,7 @@ use saltmarsh_consensus::{AbandonedTerm, Consensus, Message, UnsyncedEffects};
 use saltmarsh_engine::{
     Destination, LedgerApplication, Now, RelayMessage, Schedule, Services, Validator,
 };
-use saltmarsh_net::{Event, Lane};
+use saltmarsh_net::{Event, Lane, LaneHandle};
 use saltmarsh_types::{Batch, ExecutedBlock, ValidatorId};
 
 /// What a hook on the consensus thread can access.
@@ -19,7 +19,7 @@ pub struct HookContext<'a> {
     pub validator: &'a Validator,
     pub services: &'a Services,
     /// The consensus lane.
-    pub lane: &'a mut Lane,
+    pub lane: &'a mut LaneHandle,
 }
 
 /// Every default does nothing. Methods run on the validator's threads, which wait for them.

@@ -31,7 +31,8 @@ use self::listen::{Reservations, Source};
 use self::resolver::Resolver;
 use crate::config::LaneKind;
 use crate::key_list::{Fingerprint, KeyList, compute_fingerprint};
-use crate::shared::{Command, Shared, WAKER_TOKEN};
+use crate::shared::{Command, Shared};
+use crate::waker::WAKER_TOKEN;
 use crate::{Peer, PeerId, TransportConfig, TransportKey};
 
 const LISTENER_TOKEN: Token = Token(0);

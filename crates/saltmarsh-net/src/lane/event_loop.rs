@@ -15,8 +15,9 @@ use crate::connection::Connection;
 use crate::control::Control;
 use crate::frame::Frame;
 use crate::key_list::KeyStatus;
-use crate::shared::{Session, WAKER_TOKEN};
+use crate::shared::Session;
 use crate::socket::{discard_on_close, get_minimum_round_trip};
+use crate::waker::WAKER_TOKEN;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const BATCH_TICK_INTERVAL: Duration = Duration::from_secs(1);

@@ -24,7 +24,7 @@ pub(crate) use self::control::{PeerMonitor, ProbeState};
 use self::pacer::Pacer;
 use crate::config::LaneKind;
 use crate::connection::{Connection, Receiver, SendQueue};
-use crate::frame::{MessageArena, encode_frame};
+use crate::frame::{HEADER_BYTES, MessageArena, encode_frame};
 use crate::key_list::{KeyList, KeyStatus};
 use crate::read_budget::ReadBudget;
 use crate::shared::Command;
@@ -69,6 +69,17 @@ enum CloseReason {
     Revoked,
 }
 
+/// The result of [`Lane::encode_message`], which any number of sends can share.
+#[derive(Clone)]
+pub struct EncodedMessage(Bytes);
+
+impl EncodedMessage {
+    /// Returns the length of the message, without its framing.
+    pub fn get_message_bytes(&self) -> usize {
+        self.0.len() - HEADER_BYTES
+    }
+}
+
 /// Messages that wait for a sync connection.
 struct PendingDial {
     queue: SendQueue,
@@ -94,6 +105,8 @@ pub struct Lane {
     /// Throttled connections are not read before this time, so that they are read in few batches.
     throttled_until: Instant,
     pacer: Option<Pacer>,
+    /// The peer of each [`Event::Connected`] that the owner of a delegated lane has yet to see.
+    unseen_connections: Vec<PeerId>,
     /// Whether sends only queue their frames.
     is_corked: bool,
     /// The list from which each connection's `key_status` is derived, and its version.
@@ -132,6 +145,7 @@ impl Lane {
             grants_expired_at: now,
             throttled_until: now,
             pacer: Pacer::from_config(&limits),
+            unseen_connections: Vec::new(),
             is_corked: false,
             key_list: Arc::default(),
             key_list_version: 0,
@@ -147,27 +161,39 @@ impl Lane {
     /// Returns `false` if `peer` is not connected with a current key (on the sync lane: unknown or
     /// suspended), if `message` exceeds `max_message_bytes`, or if this call closed the connection.
     pub fn send(&mut self, peer: PeerId, message: &[u8]) -> bool {
-        self.refresh_key_statuses();
         self.encode_message(message)
-            .is_some_and(|frame| self.send_message_frame(peer, &frame, Instant::now()))
+            .is_some_and(|message| self.send_encoded(peer, &message))
+    }
+
+    /// Like [`Self::send`], without copying `message`.
+    pub fn send_encoded(&mut self, peer: PeerId, message: &EncodedMessage) -> bool {
+        self.refresh_key_statuses();
+        self.send_message_frame(peer, &message.0, Instant::now())
     }
 
     /// Sends `message` to every connected peer, in the order of [`Self::get_peers_by_distance`].
     pub fn broadcast(&mut self, message: &[u8]) {
+        if let Some(message) = self.encode_message(message) {
+            self.broadcast_encoded(&message);
+        }
+    }
+
+    /// Like [`Self::broadcast`], without copying `message`.
+    pub fn broadcast_encoded(&mut self, message: &EncodedMessage) {
         self.refresh_key_statuses();
-        let Some(frame) = self.encode_message(message) else {
-            return;
-        };
         let now = Instant::now();
         // A failed send removes its peer from `peers_by_distance`.
         for peer in self.peers_by_distance.clone() {
-            self.send_message_frame(peer, &frame, now);
+            self.send_message_frame(peer, &message.0, now);
         }
     }
 
     /// Calls `send_messages`, and then writes what it sent to each peer in one piece, in the order of
     /// [`Self::get_peers_by_distance`].
     pub fn send_together(&mut self, send_messages: impl FnOnce(&mut Self)) {
+        if self.is_corked {
+            return send_messages(self);
+        }
         for connection in self.connections.values() {
             prefetch_value(&**connection);
         }
@@ -312,7 +338,20 @@ impl Lane {
         self.transport.shared.get_lane(self.kind).waker.clone()
     }
 
-    fn encode_message(&self, message: &[u8]) -> Option<Bytes> {
+    /// Drops the messages for `peer` until [`Self::unblock_sends`] has been called as often.
+    pub(crate) fn block_sends(&mut self, peer: PeerId) {
+        self.unseen_connections.push(peer);
+    }
+
+    pub(crate) fn unblock_sends(&mut self, peer: PeerId) {
+        let peers = &mut self.unseen_connections;
+        if let Some(index) = peers.iter().position(|&other| other == peer) {
+            peers.swap_remove(index);
+        }
+    }
+
+    /// Returns `None` if `message` exceeds `max_message_bytes`.
+    pub fn encode_message(&self, message: &[u8]) -> Option<EncodedMessage> {
         let (length, limit) = (
             message.len(),
             self.config.get_lane(self.kind).max_message_bytes,
@@ -321,7 +360,7 @@ impl Lane {
             tracing::error!(lane = ?self.kind, "message length {length} exceeds max_message_bytes {limit}");
             return None;
         }
-        Some(encode_frame(message))
+        Some(EncodedMessage(encode_frame(message)))
     }
 
     fn send_message_frame(&mut self, peer: PeerId, frame: &Bytes, now: Instant) -> bool {
@@ -331,6 +370,7 @@ impl Lane {
         };
         connection.last_message_at = now;
         (is_sync || (connection.key_status == KeyStatus::Current && !connection.session.is_foreign))
+            && !self.unseen_connections.contains(&peer)
             && self.send_frame(peer, frame, now)
     }
 

@@ -3,6 +3,7 @@
 mod authentication;
 mod backlog;
 mod configuration;
+mod delegation;
 mod delivery;
 mod identity;
 mod limits;

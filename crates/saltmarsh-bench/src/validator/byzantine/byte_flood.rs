@@ -64,7 +64,10 @@ impl Adversary {
             path: Default::default(),
         });
         let body = Body::Vote(VoteMessage { signed, shard });
-        self.fill_sockets(context.lane, &Message { status, body }.to_bytes());
+        self.fill_sockets(
+            context.lane.recall_lane(),
+            &Message { status, body }.to_bytes(),
+        );
     }
 
     /// Sends the batches of the latest final block. `pulsed_flood` first earns grants with a false offer.

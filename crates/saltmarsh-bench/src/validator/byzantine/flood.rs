@@ -33,8 +33,9 @@ impl Adversary {
                 _ => continue,
             };
             for body in bodies {
-                self.count_actions(behavior, context.lane.get_peers_by_distance().len());
-                context.lane.broadcast(&Message { status, body }.to_bytes());
+                let lane = context.lane.recall_lane();
+                self.count_actions(behavior, lane.get_peers_by_distance().len());
+                lane.broadcast(&Message { status, body }.to_bytes());
             }
         }
     }

@@ -78,7 +78,7 @@ impl Adversary {
     /// Whether `peer` is an accomplice, or one of the most distant validators that complete a quorum.
     fn is_in_bare_quorum(&self, context: &HookContext<'_>, peer: ValidatorId) -> bool {
         let quorum = context.validator.validators().quorum();
-        let peers = context.lane.get_peers_by_distance().iter();
+        let peers = self.peers_by_distance.iter();
         self.is_accomplice(peer)
             || peers
                 .map(|peer| ValidatorId(peer.0))
