@@ -28,6 +28,10 @@ struct Arguments {
     command: commands::Command,
 }
 
+/// Batches are allocated and freed on different threads, which is slow with the system's allocator.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 fn main() -> ExitCode {
     Arguments::parse()
         .command

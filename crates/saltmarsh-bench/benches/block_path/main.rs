@@ -14,6 +14,10 @@ use clap::Parser;
 use saltmarsh_devnet::{NetworkSpec, generate_network};
 use saltmarsh_types::{Profile, ProtocolVersion};
 
+/// The allocator of the validator's program.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 #[derive(Clone, Parser)]
 struct Options {
     #[arg(long, default_value_t = 4)]
