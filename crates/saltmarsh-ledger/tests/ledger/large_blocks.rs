@@ -95,7 +95,7 @@ fn largest_block_executes_with_distinct_accounts_and_enters_a_snapshot() {
     let config = TestConfig {
         account_count: 64_000,
         participant_count: 1,
-        ..build_checkpoint_config(4, 4)
+        ..build_checkpoint_config(3, 3)
     };
     let mut fixture = raise_block_limit(&config, 32_000);
     let transfers: Vec<_> = (0..32_000)

@@ -168,9 +168,15 @@ fn restrictions_reject_payments_and_survive_a_restart_an_audit_and_a_proof() {
     network.run_command(audit).assert_result(0, "");
 }
 
+fn start_version_4_network() -> Network {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V4);
+    network.start_validators();
+    network
+}
+
 #[test]
 fn version_4_refuses_options_and_restrictions() {
-    let network = Network::start(1);
+    let network = start_version_4_network();
     let transfer = "transfer --from 0 --to 250 --amount 1 --deadline-in-s 600";
     for (arguments, expected) in [
         (transfer, "needs protocol_version 5"),
@@ -214,7 +220,7 @@ fn proposals_of_the_authority_freeze_and_unfreeze_an_account() {
     assert_outcome(&network, payment, "settled");
     submit_proposal(&network, "unknown", "freeze --account 1000")
         .assert_result(3, "unknown_account");
-    submit_proposal(&Network::start(1), "early", "freeze --account 250")
+    submit_proposal(&start_version_4_network(), "early", "freeze --account 250")
         .assert_result(1, "needs protocol_version 5");
 }
 

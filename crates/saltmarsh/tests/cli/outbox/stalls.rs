@@ -84,10 +84,17 @@ async fn repeat_payment(outbox: &Outbox, number: u32, expected_cause: Option<&st
     timeout(TIMEOUT, repeat_call).await.unwrap();
 }
 
-/// While the flag is set, another host pays in more blocks than a guard covers during each signature.
-async fn open_slow_outbox() -> (Network, Outbox, Arc<AtomicBool>) {
-    let mut network = Network::generate(1, |spec| spec.parameters.block_interval_ms = 1);
+fn start_fast_network(protocol_version: ProtocolVersion) -> Network {
+    let mut network = Network::generate(1, |spec| {
+        (spec.protocol_version, spec.parameters.block_interval_ms) = (protocol_version, 1);
+    });
     network.start_validators();
+    network
+}
+
+/// While the flag is set, another host pays in more blocks than a guard of version 4 covers during each signature.
+async fn open_slow_outbox(protocol_version: ProtocolVersion) -> (Network, Outbox, Arc<AtomicBool>) {
+    let network = start_fast_network(protocol_version);
     let (other_host, is_slow) = (
         load_participant(&network, 0),
         Arc::new(AtomicBool::new(true)),
@@ -114,7 +121,16 @@ async fn open_slow_outbox() -> (Network, Outbox, Arc<AtomicBool>) {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a slow host cannot pay while another one does")]
 async fn pays_with_a_signer_that_is_slower_than_the_guard_window() {
-    let (_network, outbox, is_slow) = open_slow_outbox().await;
+    check_payment_with_slow_signer(ProtocolVersion::V4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pays_with_a_slow_signer_in_version_5() {
+    check_payment_with_slow_signer(ProtocolVersion::V5).await;
+}
+
+async fn check_payment_with_slow_signer(protocol_version: ProtocolVersion) {
+    let (_network, outbox, is_slow) = open_slow_outbox(protocol_version).await;
     let result = timeout(TIMEOUT, outbox.send_payment(build_payment(0))).await;
     is_slow.store(false, Ordering::SeqCst);
     repeat_payment(&outbox, 0, None).await;
@@ -124,12 +140,20 @@ async fn pays_with_a_signer_that_is_slower_than_the_guard_window() {
     );
 }
 
-/// During each read of the feed, another host pays in more blocks than a guard covers.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a host that lags cannot pay while another one does")]
 async fn pays_while_another_host_pays_faster_than_it_reads_the_feed() {
-    let mut network = Network::generate(1, |spec| spec.parameters.block_interval_ms = 1);
-    network.start_validators();
+    check_payment_with_slow_feed(ProtocolVersion::V4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pays_with_a_slow_feed_in_version_5() {
+    check_payment_with_slow_feed(ProtocolVersion::V5).await;
+}
+
+/// During each read of the feed, another host pays in more blocks than a guard of version 4 covers.
+async fn check_payment_with_slow_feed(protocol_version: ProtocolVersion) {
+    let network = start_fast_network(protocol_version);
     let other_host = load_participant(&network, 0);
     let members = other_host.client().genesis().validator_set().members();
     let validator_url = members[0].api_url.clone();
@@ -142,7 +166,7 @@ async fn pays_while_another_host_pays_faster_than_it_reads_the_feed() {
     let is_feed_slow = is_slow.clone();
     let proxy_url = start_proxy(move |request| {
         let is_delayed =
-            is_feed_slow.load(Ordering::SeqCst) && request.uri().path().ends_with("/feed");
+            is_feed_slow.load(Ordering::SeqCst) && request.uri().path().contains("/feed");
         let response = forward_request(validator_url.clone(), request, false);
         let other_host = other_host.clone();
         async move {
@@ -203,7 +227,7 @@ async fn a_panic_in_a_task_closes_the_outbox() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reports_a_signer_that_is_slower_than_the_guard_window() {
-    let (network, outbox, is_slow) = open_slow_outbox().await;
+    let (network, outbox, is_slow) = open_slow_outbox(ProtocolVersion::V4).await;
     repeat_payment(&outbox, 0, Some("outdated on arrival")).await;
     is_slow.store(false, Ordering::SeqCst);
     repeat_payment(&outbox, 0, None).await;
