@@ -101,6 +101,14 @@ impl Network {
         self.start_validators();
     }
 
+    /// A validator that obtained the block at `height` only after the restart would not seal it.
+    fn seal_block(&mut self, height: u64) {
+        for index in 0..self.cluster.validator_count() {
+            wait_until(|| self.get_gauge(index, "executed_height") >= height);
+        }
+        self.restart_validators();
+    }
+
     /// Checks every read of `payment`, the only transfer to account 700, on validator `index`.
     fn assert_payment(&self, index: usize, payment: &Value) {
         let (batch_id, height) = (payment["batch_id"].as_str().unwrap(), &payment["height"]);
@@ -131,7 +139,7 @@ fn check_archive(archive: ArchiveConfig, audit_arguments: &str, set_unavailable:
     network.start_validators();
     let payment = network.get_json("transfer --from 0 --to 700 --amount 5");
     let payment_height = payment["height"].as_u64().unwrap();
-    network.restart_validators();
+    network.seal_block(payment_height);
 
     let ((stop_sender, stop_receiver), directory) = (channel::<()>(), network.get_path(""));
     let load_config = network
@@ -156,7 +164,7 @@ fn check_archive(archive: ArchiveConfig, audit_arguments: &str, set_unavailable:
     set_unavailable(true);
     let outage_payment = network.get_json("transfer --from 1 --to 3 --amount 1");
     let outage_height = outage_payment["height"].as_u64().unwrap();
-    network.restart_validators();
+    network.seal_block(outage_height);
     network.wait_for_height((outage_height + 1).next_multiple_of(WINDOW_BLOCKS) + WINDOW_BLOCKS);
     let batch_command = format!(
         "batch {} --validator 0 --timeout-s 8",
