@@ -54,6 +54,16 @@ Tests found two mistakes:
 
 Block time never decreases, so a restart with wrong clocks would now move it for good. `sign` therefore refuses a median time in the future.
 
+## Restarts without a record
+
+Deleting `find_reversing_block` was a mistake. After a restart by release 0.4.0, and until its record is signed, nothing else recognized the reversed chain.
+One finalization of that chain then stopped each validator that received it, with exit code 76. A returning survivor with a longer chain sent one, and so could any faulty validator.
+The check of that case had been changed to use a record, so nothing failed.
+
+The two deleted functions differ. `may_be_reversed` guessed whether an unknown chain has a restart. `find_reversing_block` read the validator's own chain, where a restart block is certified
+and recognizable: it lacks a leader state, and skips at least 100 terms. No ancestor has a view in that gap. The rule is back as `is_skipped_by_restart`, for finalizations only.
+A real fork has no such block, so it still stops the validator. Two cases hide one, as in release 0.4.0: a stall of 100 views in protocol version 1, and missing headers around that view.
+
 ## Checks
 
 An eighth of the simulator's runs end with one or two restarts, from a backup or after lost disks, and the other validators return in random order. Of 3,000 seeds,

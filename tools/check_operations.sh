@@ -220,7 +220,8 @@ check_authority
 check_participant_keys
 check_validator_keys
 check_wrong_clock
-check_restart_without_record
+check_shorter_survivor_without_record
+check_longer_survivor_without_record
 check_returning_survivor
 check_double_signing
 BACKUP=$work_directory/second-backup run_block 'Backup and restore' 1 0

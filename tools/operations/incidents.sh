@@ -217,14 +217,29 @@ resolve_fork() {
     wait_until assert_block_digest "$height" "$digest" 3
 }
 
-# The quorum's chain is longer, so validator 3 downloads it and exits. The others must keep running.
-check_restart_without_record() {
-    local height restart_height
+# The quorum's chain is shorter. Its validators recognize the reversed one, and must keep running.
+check_longer_survivor_without_record() {
+    fork_chain 40 without-record
+    wait_until extend_chain 0
+    (cd bank-3 && systemctl start)
+    FORK_COPY=second-forked-data resolve_fork 3
+    sign_earlier_restart
+}
+
+# The quorum's chain is longer, so validator 3 downloads it and exits. The others must keep running too.
+check_shorter_survivor_without_record() {
+    local height
     fork_chain 0 without-record
     height=$(get_stored_height 3)
     wait_until extend_chain $((height + 1))
     (cd bank-3 && systemctl start)
     resolve_fork 3
+    sign_earlier_restart
+}
+
+sign_earlier_restart() {
+    local -x SHARED
+    SHARED=$(mktemp -d -p "$PWD")
     HEIGHT=$restart_height run_block 'Restart records' 1 0 1 2
     run_block 'Restart records' 2 0
     wait_until has_records_of_first_validator 1 2 3

@@ -10,6 +10,10 @@ use saltmarsh_types::{Digest, Finalization, Header, Height, RestartHistory};
 
 use crate::EngineError;
 
+/// Distance from the highest reported view to the restart view. A forgotten vote is at most two
+/// terms above the highest certificate of f + 1 intact WALs; the rest is a margin.
+pub(crate) const RESTART_GAP_TERMS: u64 = 100;
+
 /// The evidence of two final blocks at one height.
 #[derive(Debug)]
 pub struct Fork {
@@ -70,5 +74,31 @@ pub(crate) fn is_reversed(history: &RestartHistory, header: &Header) -> bool {
             true => header.compute_digest() != record.block_digest,
             false => header.view < record.view,
         }
+    })
+}
+
+/// Whether a stored restart block has skipped the view of the certified `header`. Until operators
+/// sign the record of a restart by release 0.4.0 or earlier, only that block shows the reversal.
+///
+/// Without the headers around that view, the tip shows it if it has passed `header` only in view.
+pub(crate) fn is_skipped_by_restart(
+    block_store: &BlockStore,
+    header: &Header,
+) -> Result<bool, EngineError> {
+    let tip = block_store.get_tip();
+    if header.view >= tip.view {
+        return Ok(false);
+    }
+    let height = block_store.find_first_header(|stored| stored.view >= header.view)?;
+    let parent = block_store.get_header(height.previous())?.into_option();
+    let child = block_store.get_header(height)?.into_option();
+    Ok(match parent.zip(child) {
+        // Since protocol version 2, only a restart block lacks a leader state.
+        Some((parent, child)) => {
+            (parent.view.next()..child.view).contains(&header.view)
+                && child.leader_state.is_empty()
+                && child.view.0 - parent.view.0 >= RESTART_GAP_TERMS
+        }
+        None => header.height > tip.height,
     })
 }

@@ -6,7 +6,7 @@ use saltmarsh_types::{Decode, ValidatorId};
 use super::requester::Purpose;
 use super::verify::{Verified, Violation};
 use super::{Request, SyncMessage, Synchronizer};
-use crate::fork::{check_headers, is_reversed};
+use crate::fork::{check_headers, is_reversed, is_skipped_by_restart};
 use crate::{EngineError, Now, PeerEvent};
 
 impl Synchronizer {
@@ -94,6 +94,11 @@ impl Synchronizer {
         let history = block_store.restart_history();
         if let Some(header) = headers.iter().find(|header| is_reversed(&history, header)) {
             return Ok(Err(Violation::ReversedBlock(header.height)));
+        }
+        if let Verified::Finalization(finalization, _) = &verified
+            && is_skipped_by_restart(block_store, &finalization.header)?
+        {
+            return Ok(Err(Violation::ReversedBlock(finalization.header.height)));
         }
         let finalization = match &verified {
             _ if purpose == Purpose::ForkProof => {

@@ -149,7 +149,7 @@ impl Cluster {
 
     /// Like a client's ID, it follows a block time that is ahead.
     pub fn create_batch_id(&mut self) -> BatchId {
-        let reference = self.nodes.last().and_then(Option::as_ref);
+        let reference = self.nodes.iter().flatten().next_back();
         let tip = reference.map(|node| node.components().services.block_store.get_tip());
         let timestamp_ms = self
             .get_now()

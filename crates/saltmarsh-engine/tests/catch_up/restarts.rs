@@ -7,7 +7,7 @@ use saltmarsh_consensus::{Term, TermLayout};
 use saltmarsh_engine::Now;
 use saltmarsh_engine::sync::{Request, Response};
 use saltmarsh_ledger::{BatchError, SubmitError};
-use saltmarsh_storage::{BlockStore, MemoryFileSystem, Wal};
+use saltmarsh_storage::{BlockStore, FileSystem, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
     build_restart_record, build_transfer, certify_header, certify_restart,
 };
@@ -291,13 +291,18 @@ fn assert_reversed_finalization_is_refused(get_restart_time: fn(&Cluster) -> Now
     cluster.disks[SUBJECT] = MemoryFileSystem::new();
     cluster.rejoin_subject();
     cluster.wait_for_backfill();
+    assert_finalization_is_refused(cluster, reversed.to_bytes());
+}
+
+/// Validator 1, the subject's only running peer, answers with the encoded finalization `reversed`.
+fn assert_finalization_is_refused(mut cluster: Cluster, reversed: Vec<u8>) {
     [2, 3]
         .into_iter()
         .for_each(|index| cluster.crash_node(index));
     cluster.false_claimants = vec![1];
     cluster.response_filter = Box::new(move |peer, response| {
         if let (1, Response::Finalization(bytes)) = (peer, response) {
-            *bytes = reversed.to_bytes().into();
+            *bytes = reversed.clone().into();
         }
         Some(Duration::ZERO)
     });
@@ -320,4 +325,46 @@ fn reversed_finalization_above_a_small_view_gap_stops_no_validator() {
         unix_ms: cluster.configs[SUBJECT].genesis.fields().timestamp_ms,
         ..cluster.get_now()
     });
+}
+
+/// Returns a cluster whose stopped subject has 40 reversed blocks. As after a restart by
+/// release 0.4.0, no validator has the record.
+fn build_cluster_without_record() -> Cluster {
+    let mut cluster = Cluster::new(4);
+    cluster.finalize_blocks(4);
+    cluster.reverse_blocks(40);
+    cluster.finalize_blocks(2);
+    for index in 1..4 {
+        cluster.crash_node(index);
+    }
+    for index in 1..4 {
+        cluster.disks[index]
+            .remove_file("blocks/restart-history")
+            .unwrap();
+        cluster.configs[index].restart_history = RestartHistory::default();
+        cluster.start_node(index);
+    }
+    cluster
+}
+
+#[test]
+fn finalization_that_a_restart_without_a_record_reversed_stops_no_signer() {
+    for is_reversed_chain_longer in [false, true] {
+        let mut cluster = build_cluster_without_record();
+        let config = &cluster.configs[SUBJECT];
+        let disk = Arc::new(cluster.disks[SUBJECT].clone());
+        let store = BlockStore::open(disk, &config.genesis, config.block_store).unwrap();
+        let reversed = store.get_latest_finalization().unwrap();
+        drop(store);
+        cluster.finalize_blocks(if is_reversed_chain_longer { 0 } else { 50 });
+        cluster.disks[SUBJECT] = MemoryFileSystem::new();
+        cluster.rejoin_subject();
+        cluster.wait_for_backfill();
+        let tip_height = cluster.get_store(SUBJECT).get_tip().height;
+        assert_eq!(
+            reversed.header.height > tip_height,
+            is_reversed_chain_longer
+        );
+        assert_finalization_is_refused(cluster, reversed.to_bytes());
+    }
 }

@@ -10,10 +10,8 @@ use saltmarsh_types::{
 };
 
 use super::{Report, RestartError, SignedReport, StoppedValidator};
+use crate::fork::RESTART_GAP_TERMS;
 
-/// Distance from the highest reported view to the restart view. A forgotten vote is at most two
-/// terms above the highest certificate of f + 1 intact WALs; the rest is a margin.
-const TERM_GAP: u64 = 100;
 /// About 139 years. It keeps a false time in a report from exhausting the views.
 const MAX_REVERSED_MS: u64 = 1 << 42;
 
@@ -282,7 +280,7 @@ fn classify_reports(
 /// Returns the own vote for a restart block above `tip_view` in the epoch of `validators`.
 ///
 /// Any other finalize vote follows a certificate of its view (D1), whereas this one is at least
-/// [`TERM_GAP`] terms above the tip and every certificate in its signer's report.
+/// [`RESTART_GAP_TERMS`] terms above the tip and every certificate in its signer's report.
 pub(in crate::validator) fn find_unfinished_vote(
     records: &[Record],
     validators: &ValidatorSet,
@@ -344,7 +342,7 @@ pub(super) fn build_record(
 }
 
 pub(super) fn get_restart_view(layout: TermLayout, last_term: Term) -> View {
-    layout.get_first_view(Term(last_term.0 + TERM_GAP))
+    layout.get_first_view(Term(last_term.0 + RESTART_GAP_TERMS))
 }
 
 pub(super) fn index_blocks<'a>(
