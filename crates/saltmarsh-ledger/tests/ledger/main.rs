@@ -10,6 +10,7 @@ mod fixture;
 mod governance;
 mod guards;
 mod hash_scheme;
+mod history;
 mod holds;
 mod large_blocks;
 mod mempool;
