@@ -8,7 +8,7 @@ use std::str::FromStr;
 use anyhow::{Result, bail, ensure};
 use saltmarsh_client::outbox::{BatchTag, DERIVED_REFERENCE_MARKER};
 use saltmarsh_crypto::{Hasher, hash_parts};
-use saltmarsh_types::{Digest, NetworkId, ParticipantId, Reference};
+use saltmarsh_types::{Digest, Encode, NetworkId, ParticipantId, Reference, TransferOptions};
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
@@ -50,7 +50,7 @@ impl RunId {
     pub fn select(option: Option<Self>, column: Option<&str>) -> Result<Self> {
         match (option, column.map(Self::from_str).transpose()?) {
             (Some(option), Some(column)) if option != column => {
-                bail!("--run-id is \"{option}\", but the column run_id is \"{column}\"")
+                bail!("--run-id is \"{option}\", but the file's run ID is \"{column}\"")
             }
             (Some(run_id), _) | (_, Some(run_id)) => Ok(run_id),
             (None, None) => bail!(
@@ -133,7 +133,7 @@ impl RunIdentity {
         sort_keys.sort_unstable();
 
         let mut references = vec![registration_reference; rows.len()];
-        let mut hasher = Hasher::new();
+        let (mut hasher, mut options_hasher) = (Hasher::new(), None);
         for (sorted_index, (content, reference, time, row_index)) in (1..).zip(sort_keys) {
             references[row_index] =
                 reference.unwrap_or_else(|| derive_reference(&run_key, sorted_index));
@@ -145,11 +145,21 @@ impl RunIdentity {
             hasher.update(reference.map_or(Uuid::nil(), |own| own.0).as_bytes());
             hasher.update(&time.earliest_ms.to_be_bytes());
             hasher.update(&time.latest_ms.to_be_bytes());
+            let options = *rows[row_index].transfer.options;
+            if options != TransferOptions::NONE {
+                let hasher = options_hasher.get_or_insert_with(Hasher::new);
+                hasher.update(&sorted_index.to_be_bytes());
+                hasher.update(&options.to_bytes());
+            }
         }
+        let rows_digest = hasher.finalize();
+        let payments_digest = options_hasher.map_or(rows_digest, |hasher| {
+            hash_parts(&[b"SM5:RUNO", &rows_digest.0, &hasher.finalize().0])
+        });
         Ok(Self {
             run_id,
             registration_reference,
-            payments_digest: hasher.finalize(),
+            payments_digest,
             references,
         })
     }

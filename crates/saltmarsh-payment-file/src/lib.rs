@@ -19,6 +19,6 @@ mod testing;
 pub use duplicates::DEFAULT_DUPLICATE_WINDOW_HOURS;
 pub use error::{DuplicateRemedy, RunError};
 pub use identity::{RunId, RunIdentity};
-pub use results::{format_timestamp, get_results_path};
-pub use row_state::RowCounts;
+pub use results::{format_timestamp, get_results_path, replace_results_file};
+pub use row_state::{RowCounts, RowState};
 pub use run::{Run, RunOptions};

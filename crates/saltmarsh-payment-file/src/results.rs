@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt::{Display, Write as _};
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -50,13 +51,22 @@ pub fn format_timestamp(timestamp_ms: u64) -> String {
         )
 }
 
-/// Replaces the file at `path` atomically and durably, with mode 0600.
 pub(crate) fn write_results(path: &Path, rows: &Rows<'_>, is_registered: bool) -> Result<()> {
-    let replace_file = || {
-        let mut output = NamedTempFile::new_in(path.with_file_name("."))?;
+    replace_results_file(path, |output| {
         // Spreadsheets need the byte order mark to recognize UTF-8.
         output.write_all("\u{feff}".as_bytes())?;
-        write_rows(&mut output, rows, is_registered)?;
+        write_rows(output, rows, is_registered)
+    })
+}
+
+/// Replaces the file at `path` atomically and durably, with mode 0600.
+pub fn replace_results_file(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> Result<()>,
+) -> Result<()> {
+    let replace_file = || {
+        let mut output = NamedTempFile::new_in(path.with_file_name("."))?;
+        write(output.as_file_mut())?;
         output.as_file().sync_all()?;
         output.persist(path).map_err(|failure| failure.error)?;
         anyhow::Ok(sync_parent_directory(path)?)

@@ -171,7 +171,7 @@ fn build_payment(file: &PaymentFile, identity: &RunIdentity, row_index: usize) -
         payer: transfer.payer,
         payee: transfer.payee,
         amount: transfer.amount,
-        options: Default::default(),
+        options: *transfer.options,
     }
 }
 

@@ -20,7 +20,7 @@ use crate::input::PaymentFile;
 use crate::legacy::check_legacy_payments;
 use crate::registration::Registrations;
 use crate::results::write_results;
-use crate::row_state::RowCounts;
+use crate::row_state::{RowCounts, RowState};
 use crate::rows::{Rows, get_attempt};
 
 /// A further round follows only if another command had an open row's reference rejected meanwhile.
@@ -83,6 +83,11 @@ impl<'a> Run<'a> {
 
     pub fn previously_paid_count(&self) -> usize {
         self.previously_paid_count.unwrap_or(0)
+    }
+
+    /// By row index.
+    pub fn states(&self) -> &[RowState] {
+        self.rows.states()
     }
 
     pub fn count_rows(&self) -> RowCounts {

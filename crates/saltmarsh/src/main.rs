@@ -11,6 +11,7 @@ mod commands;
 mod connection;
 mod exit;
 mod files;
+mod iso20022;
 mod keys;
 mod local_network;
 mod message;

@@ -62,7 +62,7 @@ fn the_option_and_the_column_must_agree() {
     assert_eq!(select(Some("A1"), Some("a1")), "a1");
     assert_eq!(select(None, Some("07")), "7");
     assert_eq!(select(Some("b"), None), "b");
-    assert!(select(Some("a"), Some("b")).contains("but the column run_id"));
+    assert!(select(Some("a"), Some("b")).contains("but the file's run ID"));
     assert!(select(None, None).contains("add --run-id"));
 }
 

@@ -47,7 +47,7 @@ impl PaymentFile {
             );
             return Ok(ControlTotal::Verified);
         }
-        let has_total = self.has_total_title || expected.total.is_some();
+        let has_total = self.has_own_total || expected.total.is_some();
         match &self.truncation {
             Some(truncation) if !(truncation.is_only_amount && has_total) => bail!(
                 "{}. If the file is complete, add the line break, or pass {}",

@@ -25,7 +25,8 @@ pub struct PaymentFile {
     pub ignored_names: Vec<String>,
     /// The names of the columns that are copied to the results.
     pub source_names: Vec<String>,
-    pub(super) has_total_title: bool,
+    /// Whether the input itself proves that it is complete.
+    pub(super) has_own_total: bool,
     pub(super) truncation: Option<Truncation>,
     /// `source_names.len()` fields per payment.
     source_fields: StringRecord,
@@ -38,24 +39,17 @@ pub struct PaymentFile {
 }
 
 impl PaymentFile {
-    pub(super) fn new(
-        columns: &Columns,
-        delimiter: u8,
-        format: AmountFormat<'_>,
-        mapping: &Mapping,
-    ) -> Self {
-        let ignored_indexes = (0..columns.roles.len()).filter(|&index| {
-            columns.roles[index] == Role::Ignore && !columns.header[index].is_empty()
-        });
+    /// Returns a file without rows, for a format whose parser has verified that the input is complete.
+    pub fn new_complete(source_names: Vec<String>, format: AmountFormat<'_>) -> Self {
         Self {
-            delimiter,
+            delimiter: b',',
             rows: Vec::new(),
             skipped_line_numbers: Vec::new(),
             run_id: None,
-            duplicate_window_hours: mapping.duplicate_window_hours,
-            ignored_names: columns.list_names(ignored_indexes),
-            source_names: columns.list_names(columns.source_indexes.iter().copied()),
-            has_total_title: false,
+            duplicate_window_hours: None,
+            ignored_names: Vec::new(),
+            source_names,
+            has_own_total: true,
             truncation: None,
             source_fields: StringRecord::new(),
             skipped_fields: StringRecord::new(),
@@ -66,7 +60,27 @@ impl PaymentFile {
         }
     }
 
-    pub(super) fn add_row<'a>(&mut self, row: Row, source_fields: impl Iterator<Item = &'a str>) {
+    pub(super) fn new(
+        columns: &Columns,
+        delimiter: u8,
+        format: AmountFormat<'_>,
+        mapping: &Mapping,
+    ) -> Self {
+        let ignored_indexes = (0..columns.roles.len()).filter(|&index| {
+            columns.roles[index] == Role::Ignore && !columns.header[index].is_empty()
+        });
+        let source_names = columns.list_names(columns.source_indexes.iter().copied());
+        Self {
+            delimiter,
+            duplicate_window_hours: mapping.duplicate_window_hours,
+            ignored_names: columns.list_names(ignored_indexes),
+            has_own_total: false,
+            ..Self::new_complete(source_names, format)
+        }
+    }
+
+    /// `source_fields` has one field for each of [`Self::source_names`].
+    pub fn add_row<'a>(&mut self, row: Row, source_fields: impl Iterator<Item = &'a str>) {
         self.rows.push(row);
         self.source_fields.extend(source_fields);
     }

@@ -1,9 +1,10 @@
 //! The state of the ledger against which rows are checked.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use rangemap::RangeSet;
 use saltmarsh_client::{OwnerDirectory, Participant};
+use saltmarsh_types::{AccountId, ParticipantId};
 
 pub struct LedgerFacts {
     pub owned_accounts: RangeSet<u32>,
@@ -16,6 +17,10 @@ pub struct LedgerFacts {
 
 impl LedgerFacts {
     pub async fn fetch(participant: &Participant, needs_owners: bool) -> Result<Self> {
+        ensure!(
+            participant.id() != ParticipantId::AUTHORITY,
+            "the authority owns no accounts; use a participant's configuration"
+        );
         let client = participant.client();
         let (owner, supply, current_id) = tokio::try_join!(
             client.get_participant(participant.id()),
@@ -40,6 +45,24 @@ impl LedgerFacts {
             account_count: supply.account_count,
             time: Timestamp::from_millisecond(time_ms)?,
         })
+    }
+
+    /// `name` is the account's role in the error message.
+    pub fn check_account(&self, name: &str, account: AccountId) -> Result<AccountId> {
+        let account_count = self.account_count;
+        ensure!(
+            account.0 < account_count,
+            "{name} {account} does not exist: the ledger has {account_count} accounts"
+        );
+        Ok(account)
+    }
+
+    pub fn check_payer(&self, payer: AccountId) -> Result<AccountId> {
+        ensure!(
+            self.owned_accounts.contains(&payer.0),
+            "payer {payer} belongs to another participant"
+        );
+        Ok(payer)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Parses and checks a payment file. `docs/payment-file-format.md` describes the format.
 //!
-//! [`read_payment_file`] returns a [`PaymentFile`] only if every row is valid and has one
+//! [`parse_payment_file`] returns a [`PaymentFile`] only if every row is valid and has one
 //! interpretation. [`PaymentFile::check_control_total`] then checks that the file is complete.
 
 mod amount;
@@ -32,7 +32,8 @@ pub use file::PaymentFile;
 pub use ledger::LedgerFacts;
 pub use mapping::{Mapping, normalize_name};
 pub use parser::{MAX_ROWS, parse_payments};
-pub use reader::{FormatOptions, draft_mapping, read_payment_file};
+pub use reader::{FormatOptions, draft_mapping, parse_payment_file, read_input};
 pub use reference::{PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference};
 pub use row::Row;
 pub use table::Table;
+pub use values::parse_execution_date;

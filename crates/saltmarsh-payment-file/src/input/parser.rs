@@ -95,7 +95,7 @@ pub fn parse_payments(
         "the file has no rows to pay below its header"
     );
     parser.title_checker.check_end()?;
-    file.has_total_title = parser.title_checker.sums.has_total();
+    file.has_own_total = parser.title_checker.sums.has_total();
     let row_lines = file.compute_line_range();
     for row in &mut file.rows {
         if row.execution_time.latest_ms == 0 {

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
 use saltmarsh_api::files::read_bytes;
 use saltmarsh_client::Participant;
-use saltmarsh_types::ParticipantId;
 
 use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
 use super::columns::RoleResolver;
@@ -58,41 +58,41 @@ impl FormatOptions {
     }
 }
 
+pub fn read_input(path: &Path) -> Result<Bytes> {
+    Ok(read_bytes(path, MAX_INPUT_BYTES)?.into())
+}
+
 /// Checks every row against the ledger, and passes each error to `report_error` with its line
 /// number. The caller must then call [`PaymentFile::check_control_total`].
 ///
 /// # Errors
 /// Fails if the header or any row is invalid. The error has the draft of a mapping if one is needed.
-pub async fn read_payment_file(
-    path: &Path,
+pub async fn parse_payment_file(
+    contents: &[u8],
     options: &FormatOptions,
     participant: &Participant,
     report_error: impl FnMut(usize, anyhow::Error),
 ) -> Result<PaymentFile> {
-    ensure!(
-        participant.id() != ParticipantId::AUTHORITY,
-        "the authority owns no accounts; use a participant's configuration"
-    );
-    let (mapping, contents) = (options.build_mapping()?, read_bytes(path, MAX_INPUT_BYTES)?);
+    let mapping = options.build_mapping()?;
     let format = build_amount_format(participant, &mapping);
     // Invalid bytes become U+FFFD, which no account, amount or reference accepts.
-    let text = mapping.get_encoding()?.decode(&contents).0;
+    let text = mapping.get_encoding()?.decode(contents).0;
     let needs_owners =
         RoleResolver::new(&mapping, format).has_column(&text, &Role::PayeeInstitution);
     let ledger = LedgerFacts::fetch(participant, needs_owners).await?;
     parse_payments(&text, format, &mapping, &ledger, report_error)
-        .map_err(|error| append_draft(error, &contents, &mapping, format))
+        .map_err(|error| append_draft(error, contents, &mapping, format))
 }
 
 /// Returns the mapping of `options` as TOML, with `"?"` for each decision that the file needs.
 pub fn draft_mapping(
-    path: &Path,
+    contents: &[u8],
     options: &FormatOptions,
     participant: &Participant,
 ) -> Result<String> {
-    let (mapping, contents) = (options.build_mapping()?, read_bytes(path, MAX_INPUT_BYTES)?);
+    let mapping = options.build_mapping()?;
     let format = build_amount_format(participant, &mapping);
-    Ok(Draft::new(&contents, &mapping, format)?.format_toml())
+    Ok(Draft::new(contents, &mapping, format)?.format_toml())
 }
 
 fn merge_setting<T: PartialEq>(

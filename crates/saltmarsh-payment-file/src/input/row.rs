@@ -123,14 +123,9 @@ impl<'a> RowParser<'a> {
     }
 
     fn parse_account(&self, name: &str, text: &str) -> Result<AccountId> {
-        let account_count = self.ledger.account_count;
         let account = parse_account_number(text)
             .with_context(|| format!("{name} {text:?} is not an account number"))?;
-        ensure!(
-            account < account_count,
-            "{name} {account} does not exist: the ledger has {account_count} accounts"
-        );
-        Ok(AccountId(account))
+        self.ledger.check_account(name, AccountId(account))
     }
 
     fn parse_payee(&self, table: &Table<'_>) -> Result<AccountId> {
@@ -146,12 +141,7 @@ impl<'a> RowParser<'a> {
     }
 
     fn parse_payer(&self, text: &str) -> Result<AccountId> {
-        let payer = self.parse_account("payer", text)?;
-        ensure!(
-            self.ledger.owned_accounts.contains(&payer.0),
-            "payer {payer} belongs to another participant"
-        );
-        Ok(payer)
+        self.ledger.check_payer(self.parse_account("payer", text)?)
     }
 
     fn parse_amount(&self, table: &Table<'_>) -> Result<u64> {

@@ -30,26 +30,34 @@ impl ValueChecker<'_> {
                 condition.pay
             ),
             Role::ExecutionDate if !value.is_empty() => {
-                let now = self.network_time;
-                let (earliest, latest) = parse_time_range(value, self.date_order)
-                    .context("is not a date such as 2027-01-31, or contradicts date_order")?;
-                ensure!(
-                    earliest <= now,
-                    "means {earliest} or later, but a payment executes at once, and the earlier of the network's time and this host's is {now:.0}"
-                );
-                ensure!(
-                    latest <= now,
-                    "is ambiguous: it can mean the future time {latest}; set date_order to \"day_first\", \"month_first\" or \"year_first\" in a mapping"
-                );
-                let [earliest_ms, latest_ms] =
-                    [earliest, latest].map(|time| time.as_millisecond().try_into().unwrap_or(0));
-                return Ok(Some(TimeRange {
-                    earliest_ms,
-                    latest_ms,
-                }));
+                return parse_execution_date(value, self.date_order, self.network_time).map(Some);
             }
             _ => {}
         }
         Ok(None)
     }
+}
+
+/// Fails unless the date has begun at `now`. An error message continues the phrase `NAME "VALUE"`.
+pub fn parse_execution_date(
+    value: &str,
+    date_order: Option<DateOrder>,
+    now: Timestamp,
+) -> Result<TimeRange> {
+    let (earliest, latest) = parse_time_range(value, date_order)
+        .context("is not a date such as 2027-01-31, or contradicts date_order")?;
+    ensure!(
+        earliest <= now,
+        "means {earliest} or later, but a payment executes at once, and the earlier of the network's time and this host's is {now:.0}"
+    );
+    ensure!(
+        latest <= now,
+        "is ambiguous: it can mean the future time {latest}; set date_order to \"day_first\", \"month_first\" or \"year_first\" in a mapping"
+    );
+    let [earliest_ms, latest_ms] =
+        [earliest, latest].map(|time| time.as_millisecond().try_into().unwrap_or(0));
+    Ok(TimeRange {
+        earliest_ms,
+        latest_ms,
+    })
 }

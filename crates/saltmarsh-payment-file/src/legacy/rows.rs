@@ -16,7 +16,7 @@ use super::generated::{find_first_reference, generate_reference};
 use super::journal::Version;
 use crate::input::{
     FormatOptions, PaymentFile, RESULTS_COLUMNS, Table, check_reference, normalize_name,
-    read_payment_file,
+    parse_payment_file, read_input,
 };
 use crate::results::get_results_path;
 
@@ -84,7 +84,10 @@ impl OldFile {
         {
             return Ok(file);
         }
-        let input = read_payment_file(input_path, format, participant, |_, _| {}).await;
+        let input = async {
+            parse_payment_file(&read_input(input_path)?, format, participant, |_, _| {}).await
+        }
+        .await;
         let file = input.and_then(|input| {
             Self::from_input(&input, version).context("the payment file has other payments")
         });

@@ -2,12 +2,15 @@
 
 use anyhow::Result;
 use saltmarsh_api::{Cursor, FeedEntry};
-use saltmarsh_client::{ClientError, FeedOptions};
-use saltmarsh_types::{AccountId, Genesis, ParticipantId, Reference};
+use saltmarsh_client::{Client, ClientError, Feed, FeedOptions};
+use saltmarsh_iso20022::NotificationWriter;
+use saltmarsh_payment_file::input::AmountFormat;
+use saltmarsh_types::{AccountId, Genesis, Height, ParticipantId, Reference};
 use tokio::task::spawn_blocking;
 
 use super::transfer::parse_reference_argument;
 use crate::connection::ConnectionArguments;
+use crate::iso20022::{MappingArgument, open_buffered_stdout};
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp,
 };
@@ -42,6 +45,11 @@ pub struct Arguments {
     /// Fail if fewer than the f + 1 validators that exclude an omission are configured
     #[arg(long, conflicts_with = "validator")]
     confirm_completeness: bool,
+    /// Print the settled debits and credits as this ISO 20022 message. With --follow, each line is one
+    #[arg(long, value_parser = ["camt.054"], conflicts_with_all = ["json", "include_rejected"])]
+    format: Option<String>,
+    #[command(flatten)]
+    mapping: MappingArgument,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -60,26 +68,81 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         include_rejected: arguments.include_rejected,
         confirm_completeness: arguments.confirm_completeness,
     });
-    let mut entries = Vec::new();
-    loop {
-        // One page is printed while the next is downloaded.
-        let (client, output) = (client.clone(), arguments.output);
-        let printer = spawn_blocking(move || print_entries(client.genesis(), &entries, output));
-        if !arguments.follow && feed.cursor().height > end_height {
-            printer.await??;
-            break;
-        }
-        let download = async { anyhow::Ok(feed.next_page(arguments.follow).await) };
-        entries = match tokio::try_join!(async { printer.await? }, download)?.1 {
-            Err(error @ ClientError::Timeout { .. }) if arguments.follow => {
-                print_diagnostic!("warning: retrying at cursor {}: {error}", feed.cursor());
-                Vec::new()
-            }
-            result => result?,
-        };
+    let end_height = (!arguments.follow).then_some(end_height);
+    match arguments.format {
+        Some(_) => print_notifications(&client, &mut feed, end_height, &arguments).await?,
+        None => print_lines(&client, &mut feed, end_height, arguments.output).await?,
     }
     print_diagnostic!("To continue, pass --cursor {}", feed.cursor());
     Ok(())
+}
+
+/// Returns `None` once the feed has passed `end_height`. Without one, it waits for entries.
+async fn read_page(feed: &mut Feed, end_height: Option<Height>) -> Result<Option<Vec<FeedEntry>>> {
+    if end_height.is_some_and(|height| feed.cursor().height > height) {
+        return Ok(None);
+    }
+    match feed.next_page(end_height.is_none()).await {
+        Err(error @ ClientError::Timeout { .. }) if end_height.is_none() => {
+            print_diagnostic!("warning: retrying at cursor {}: {error}", feed.cursor());
+            Ok(Some(Vec::new()))
+        }
+        result => Ok(Some(result?)),
+    }
+}
+
+async fn print_lines(
+    client: &Client,
+    feed: &mut Feed,
+    end_height: Option<Height>,
+    output: OutputArguments,
+) -> Result<()> {
+    let mut page = Some(Vec::new());
+    while let Some(entries) = page {
+        // One page is printed while the next is downloaded. A failed download waits for that.
+        let client = client.clone();
+        let printer = spawn_blocking(move || print_entries(client.genesis(), &entries, output));
+        let download = async { anyhow::Ok(read_page(feed, end_height).await) };
+        page = tokio::try_join!(async { printer.await? }, download)?.1?;
+    }
+    Ok(())
+}
+
+/// Reports the selected account, or else the participant's accounts, or else all.
+async fn print_notifications(
+    client: &Client,
+    feed: &mut Feed,
+    end_height: Option<Height>,
+    arguments: &Arguments,
+) -> Result<()> {
+    let participant = (arguments
+        .participant
+        .or(arguments.connection.find_signer()?))
+    .filter(|participant| *participant != ParticipantId::AUTHORITY && arguments.account.is_none());
+    let (format, mapping) = (
+        AmountFormat::new(client.genesis()),
+        arguments.mapping.read_mapping()?,
+    );
+    let mut writer = NotificationWriter::new(open_buffered_stdout, format, &mapping);
+    while let Some(entries) = read_page(feed, end_height).await? {
+        // A block of the page can have created an account.
+        let ranges = match participant.filter(|_| !entries.is_empty()) {
+            Some(participant) => Some(client.get_participant(participant).await?.accounts),
+            None => None,
+        };
+        let is_reported = |account: AccountId| match &ranges {
+            Some(ranges) => ranges.iter().any(|range| {
+                (account.0.checked_sub(range.first_account.0))
+                    .is_some_and(|offset| offset < range.account_count)
+            }),
+            None => arguments.account.is_none_or(|selected| selected == account),
+        };
+        (entries.iter()).try_for_each(|entry| writer.add_entry(entry, is_reported))?;
+        if arguments.follow {
+            writer.finish_message()?;
+        }
+    }
+    writer.finish_message()
 }
 
 fn print_entries(genesis: &Genesis, entries: &[FeedEntry], output: OutputArguments) -> Result<()> {

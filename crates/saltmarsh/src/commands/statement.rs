@@ -1,11 +1,15 @@
 //! `saltmarsh statement`: an account's settled transfers between two reconciled balances.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use saltmarsh_api::{StatementQuery, StatementResponse};
+use saltmarsh_client::Client;
+use saltmarsh_iso20022::{StatementPeriod, write_statement};
+use saltmarsh_payment_file::input::AmountFormat;
 use saltmarsh_types::{AccountId, Genesis, Height};
 
 use super::feed::format_entry;
 use crate::connection::ConnectionArguments;
+use crate::iso20022::{MappingArgument, open_buffered_stdout};
 use crate::output::{OutputArguments, format_amount, print_field};
 use crate::parsers::parse_time_ms;
 
@@ -28,6 +32,11 @@ pub struct Arguments {
     /// Print CSV instead of text
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    /// Print this ISO 20022 message instead of text
+    #[arg(long, value_parser = ["camt.053"], conflicts_with_all = ["json", "csv"])]
+    format: Option<String>,
+    #[command(flatten)]
+    mapping: MappingArgument,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -44,12 +53,34 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ..StatementQuery::default()
     };
     let statement = client.get_statement(arguments.account, query).await?;
+    if arguments.format.is_some() {
+        // An empty range ends before its first block.
+        let first_height = statement.from_height.min(statement.to_height);
+        let period = StatementPeriod {
+            start_ms: fetch_block_time(&client, first_height).await?,
+            end_ms: fetch_block_time(&client, statement.to_height).await?,
+        };
+        let (format, mapping) = (
+            AmountFormat::new(client.genesis()),
+            arguments.mapping.read_mapping()?,
+        );
+        return write_statement(open_buffered_stdout(), &statement, period, format, &mapping);
+    }
     if arguments.csv {
         return print_line!("{}", statement.format_csv().trim_end_matches('\n'));
     }
     arguments
         .output
         .print_result(&statement, || print_statement(client.genesis(), &statement))
+}
+
+async fn fetch_block_time(client: &Client, height: Height) -> Result<u64> {
+    if height == Height(0) {
+        return Ok(client.genesis().fields().timestamp_ms);
+    }
+    let entry = client.get_headers(height, 1).await?.headers.pop();
+    let entry = entry.with_context(|| format!("no validator has the header of block {height}"))?;
+    Ok(entry.header.timestamp_ms)
 }
 
 fn print_statement(genesis: &Genesis, statement: &StatementResponse) -> Result<()> {

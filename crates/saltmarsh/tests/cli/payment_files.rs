@@ -1,6 +1,7 @@
 //! The options, results and exit codes of `transfer --file`. `runs/` has the long sequences.
 
 mod input;
+mod iso20022;
 mod kills;
 mod pruning;
 mod retries;

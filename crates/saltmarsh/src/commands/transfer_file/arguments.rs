@@ -16,10 +16,10 @@ use crate::output::format_amount;
 #[command(next_help_heading = "Payment files")]
 #[group(requires = "file", conflicts_with_all = ["from", "to", "amount", "reference", "batch_id", "proof"])]
 pub struct FileArguments {
-    /// Pay each row of this CSV file once. After any interruption, repeat the command on any host
+    /// Pay each row of this CSV file or ISO 20022 message once. After any interruption, repeat the command on any host
     #[arg(long, value_name = "FILE")]
     pub file: Option<PathBuf>,
-    /// A name for this set of payments, such as payroll-2027-01. A column run_id can supply it
+    /// A name for this set of payments, such as payroll-2027-01. A column run_id or MsgId can supply it
     #[arg(long, value_name = "ID", value_parser = parse_run_id)]
     pub(super) run_id: Option<RunId>,
     /// Send nothing unless the payments have this total from the file's author, such as 1250.00
@@ -49,9 +49,12 @@ pub struct FileArguments {
     /// Execute the rows in order, by sending one batch of 1,000 at a time
     #[arg(long)]
     sequential: bool,
-    /// A TOML file with the roles of the columns and titles. An error message drafts it
+    /// A TOML file with the roles of the columns and titles, or with the accounts of a message
     #[arg(long, value_name = "FILE")]
     mapping: Option<PathBuf>,
+    /// Also write the results as this ISO 20022 message, to NAME.results.xml
+    #[arg(long, value_parser = ["pacs.002"], conflicts_with = "check")]
+    pub(super) format: Option<String>,
     /// Print a draft of the mapping, and send nothing
     #[arg(long, conflicts_with_all = ["check", "json"])]
     pub(super) print_mapping: bool,

@@ -1,6 +1,7 @@
-//! `saltmarsh transfer --file`: pays the rows of a CSV file as one run.
+//! `saltmarsh transfer --file`: pays the rows of a CSV file or an ISO 20022 message as one run.
 
 mod arguments;
+mod input;
 mod report;
 
 use std::path::Path;
@@ -9,13 +10,13 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow, ensure};
 use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::{Outbox, OutboxOptions};
-use saltmarsh_payment_file::input::{draft_mapping, read_payment_file};
 use saltmarsh_payment_file::legacy::check_journal;
 use saltmarsh_payment_file::{Run, RunError, RunId, get_results_path};
 
 use crate::local_network::listen_for_shutdown;
 use crate::output::{OutputArguments, start_progress_bar};
 pub use arguments::{FileArguments, SharedOptions};
+use input::{draft_csv_mapping, read_payments};
 use report::{Reporter, build_error_reporter};
 
 pub struct FileCommand<'a> {
@@ -30,7 +31,7 @@ impl FileCommand<'_> {
     pub async fn pay_file(&self, path: &Path) -> Result<ExitCode> {
         if self.arguments.print_mapping {
             let options = self.arguments.build_format_options();
-            print_line!("{}", draft_mapping(path, &options, self.participant)?)?;
+            print_line!("{}", draft_csv_mapping(path, &options, self.participant)?)?;
             return Ok(ExitCode::SUCCESS);
         }
         // The new error has no typed cause, so an unresolved registration gives exit code 1 too.
@@ -46,13 +47,7 @@ impl FileCommand<'_> {
         let input_path = path.canonicalize().unwrap_or_else(|_| path.into());
         check_journal(&input_path)?;
         let format_options = arguments.build_format_options();
-        let file = read_payment_file(
-            &input_path,
-            &format_options,
-            participant,
-            build_error_reporter(),
-        )
-        .await?;
+        let (file, header) = read_payments(&input_path, &format_options, participant).await?;
         ensure!(
             arguments.check || input_path.is_file(),
             "the input must be a regular file, because the results are written beside it"
@@ -68,11 +63,12 @@ impl FileCommand<'_> {
         let reporter = Reporter {
             arguments,
             file: &file,
+            header: header.as_ref(),
             genesis,
             output: self.output,
             results_path: (!arguments.check).then_some(&results_path),
         };
-        let result = execute_run(&mut run, reporter.results_path).await;
+        let result = execute_run(&mut run, &reporter).await;
         let result = result.map(|()| reporter.report_run(&run));
         if let Err(error) = outbox.close().await {
             print_diagnostic!("warning: {error}");
@@ -81,26 +77,26 @@ impl FileCommand<'_> {
     }
 }
 
-/// Only checks the run if there is no `results_path`. It succeeds if the rows' states are to be reported.
-async fn execute_run(run: &mut Run<'_>, results_path: Option<&Path>) -> Result<()> {
-    match (run.check_payments().await, results_path) {
+/// Only checks the run if `reporter` has no `results_path`. It succeeds if the rows' states are to be reported.
+async fn execute_run(run: &mut Run<'_>, reporter: &Reporter<'_>) -> Result<()> {
+    match (run.check_payments().await, reporter.results_path) {
         (Err(RunError::UsedReferences), _) | (Ok(()), None) => Ok(()),
         (Err(error), _) => Err(report_rows(error)),
-        (Ok(()), Some(results_path)) => {
+        (Ok(()), Some(_)) => {
             run.register_payments().await.map_err(report_rows)?;
-            send_rows(run, results_path).await
+            send_rows(run, reporter).await
         }
     }
 }
 
-async fn send_rows(run: &mut Run<'_>, results_path: &Path) -> Result<()> {
+async fn send_rows(run: &mut Run<'_>, reporter: &Reporter<'_>) -> Result<()> {
     let open_count = run.count_rows().unknown_count;
     if open_count == 0 {
         return Ok(());
     }
     let shutdown = listen_for_shutdown()?;
     // A killed process must leave no earlier results in which these rows are unpaid.
-    run.write_results(results_path)?;
+    reporter.write_results(run)?;
     let progress_bar = start_progress_bar("paying", open_count as u64, "rows");
     let result = tokio::select! {
         biased;

@@ -1,11 +1,12 @@
 //! What `saltmarsh transfer --file` prints, and its exit code.
 
 use std::io::{BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use saltmarsh_iso20022::{MessageHeader, write_status_report};
 use saltmarsh_payment_file::input::PaymentFile;
-use saltmarsh_payment_file::{RowCounts, Run};
+use saltmarsh_payment_file::{RowCounts, Run, replace_results_file};
 use saltmarsh_types::Genesis;
 use serde_json::json;
 
@@ -25,6 +26,8 @@ pub fn build_error_reporter<E: std::fmt::Display>() -> impl FnMut(usize, E) {
 pub struct Reporter<'a> {
     pub arguments: &'a FileArguments,
     pub file: &'a PaymentFile,
+    /// `None` for a CSV file.
+    pub header: Option<&'a MessageHeader>,
     pub genesis: &'a Genesis,
     pub output: OutputArguments,
     /// `None` with `--check`.
@@ -34,7 +37,7 @@ pub struct Reporter<'a> {
 impl Reporter<'_> {
     /// Writes the results and prints the report. Returns the exit code for the state of `run`.
     pub fn report_run(&self, run: &Run<'_>) -> u8 {
-        let write_result = (self.results_path).map_or(Ok(()), |path| run.write_results(path));
+        let write_result = self.write_results(run);
         let written_path = self.results_path.filter(|_| write_result.is_ok());
         let output_result = write_result.and(self.print_report(run, written_path));
         if let Err(error) = &output_result {
@@ -61,6 +64,21 @@ impl Reporter<'_> {
                 exit::ALREADY_PAID
             }
         }
+    }
+
+    pub fn write_results(&self, run: &Run<'_>) -> Result<()> {
+        (self.results_path).map_or(Ok(()), |path| run.write_results(path))?;
+        self.find_status_report_path().map_or(Ok(()), |path| {
+            replace_results_file(&path, |output| {
+                write_status_report(BufWriter::new(output), run, self.file, self.header)
+            })
+        })
+    }
+
+    /// An existing report is always replaced, because it could show a paid row as rejected.
+    fn find_status_report_path(&self) -> Option<PathBuf> {
+        let path = self.results_path?.with_extension("xml");
+        (self.arguments.format.is_some() || path.exists()).then_some(path)
     }
 
     fn print_advice(&self, counts: &RowCounts, is_refused: bool) {
@@ -99,6 +117,7 @@ impl Reporter<'_> {
         let (file, identity, counts) = (self.file, run.identity(), run.count_rows());
         let (row_count, skipped_count) = (file.rows.len(), file.skipped_line_numbers.len());
         let (total, digest) = (file.compute_total(), file.compute_digest());
+        let status_report_path = results_path.and(self.find_status_report_path());
         let report = json!({
             "run_id": identity.run_id.as_str(),
             "run_tag": identity.run_tag().to_string(),
@@ -112,6 +131,7 @@ impl Reporter<'_> {
             "previously_paid_count": run.previously_paid_count(),
             "rows": counts,
             "results_file": results_path.map(Path::to_string_lossy),
+            "status_report_file": status_report_path.as_deref().map(Path::to_string_lossy),
         });
         self.output.print_result(&report, || {
             print_field(
@@ -141,7 +161,10 @@ impl Reporter<'_> {
                 }
                 print_field("digest", digest)?;
             }
-            results_path.map_or(Ok(()), |path| print_field("results", path.display()))
+            let mut paths = results_path
+                .into_iter()
+                .chain(status_report_path.as_deref());
+            paths.try_for_each(|path| print_field("results", path.display()))
         })
     }
 }

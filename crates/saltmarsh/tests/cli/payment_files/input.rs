@@ -172,7 +172,7 @@ fn takes_the_run_id_and_the_window_from_the_file_and_its_mapping() {
             "transfer --file payments.csv --expect-total 0.01 {arguments}"
         ))
     };
-    pay_file("=A1", "--run-id b").assert_result(1, "but the column run_id");
+    pay_file("=A1", "--run-id b").assert_result(1, "but the file's run ID");
     pay_file("=A1", "").assert_result(0, "");
     assert_eq!(read_column(&network, "run_id"), ["'=a1"]);
     assert_paid_amount(&network, 1);

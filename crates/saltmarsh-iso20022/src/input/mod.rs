@@ -1,0 +1,150 @@
+//! Parses a payment message into a payment file.
+
+mod body;
+mod layout;
+mod parties;
+#[cfg(test)]
+mod tests;
+mod transaction;
+mod xml;
+
+use anyhow::{Context, Result, bail, ensure};
+use encoding_rs::UTF_8;
+use saltmarsh_payment_file::input::{
+    AmountFormat, AmountUnit, DecimalSeparator, LedgerFacts, PaymentFile,
+};
+use saltmarsh_types::{Reference, TransferOptions, compute_message_digest, derive_message_salt};
+use uuid::Uuid;
+
+use crate::mapping::Mapping;
+use body::BodyParser;
+pub(crate) use layout::NAMESPACE_PREFIX;
+use layout::find_layout;
+use transaction::{ID_COLUMNS, TransactionParser};
+use xml::{Element, XmlReader};
+
+pub struct Message {
+    pub header: MessageHeader,
+    /// Its source fields are a transaction's instruction, end-to-end and transaction IDs, and the salt.
+    pub file: PaymentFile,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MessageHeader {
+    /// `MsgId`.
+    pub id: String,
+    /// Such as `pacs.008.001.08`.
+    pub name: String,
+}
+
+/// Whether `contents` starts with markup. Any other file is read as CSV.
+pub fn is_xml(contents: &[u8]) -> bool {
+    let text = UTF_8.decode(&contents[..contents.len().min(4096)]).0;
+    let mut characters = text.trim_start().chars();
+    characters.next() == Some('<')
+        && ["<?xml", "<!DOCTYPE", "<!--", "xmlns", "Document"]
+            .iter()
+            .any(|markup| text.contains(markup))
+}
+
+/// Checks every transaction against `ledger`, and passes each error to `report_error` with its line
+/// number. `format` supplies only the currency.
+///
+/// # Errors
+/// Fails unless the message is complete, and each transaction has one interpretation.
+pub fn parse_message(
+    contents: &[u8],
+    format: AmountFormat<'_>,
+    mapping: &Mapping,
+    ledger: &LedgerFacts,
+    report_error: impl FnMut(usize, anyhow::Error),
+) -> Result<Message> {
+    let format = AmountFormat {
+        unit: Some(AmountUnit::Major),
+        decimal_separator: Some(DecimalSeparator::Point),
+        ..format
+    };
+    // Invalid bytes become U+FFFD, which no run ID, amount or key of a mapping has.
+    let text = UTF_8.decode(contents).0;
+    let mut reader = XmlReader::new(&text);
+    let read_message = || {
+        let name = (find_document(&mut reader)?)
+            .context("the XML has no Document in an ISO 20022 namespace")?;
+        let parser = TransactionParser {
+            layout: find_layout(&name)?,
+            format,
+            mapping,
+            ledger,
+        };
+        let mut body = BodyParser::new(parser, report_error);
+        reader.set_namespace(Some(&format!("{NAMESPACE_PREFIX}{name}")));
+        let header = body.read_document(&mut reader)?;
+        let id = header.get_element("MsgId")?.get_text()?.to_owned();
+        reader.set_namespace(None);
+        ensure!(
+            find_document(&mut reader)?.is_none(),
+            "the file has more than one Document; pay each from its own file"
+        );
+        Ok((MessageHeader { id, name }, body))
+    };
+    let (header, body) =
+        read_message().with_context(|| format!("line {}", reader.get_line_number()))?;
+    body.check_transactions()?;
+
+    // One salt serves all transfers, because a salt per transfer would hash the message once for each.
+    let first_reference = body.rows[0].transfer.reference;
+    let salt = derive_message_salt(first_reference.unwrap_or(Reference(Uuid::nil())), contents);
+    let (message_digest, salt) = (compute_message_digest(&salt, contents), salt.to_string());
+    let names = ID_COLUMNS
+        .iter()
+        .map(|(name, _)| *name)
+        .chain(["message_salt"]);
+    let mut file = PaymentFile::new_complete(names.map(str::to_owned).collect(), format);
+    file.run_id = Some(header.id.clone());
+    file.duplicate_window_hours = mapping.duplicate_window_hours;
+    for (mut row, ids) in body.rows.into_iter().zip(body.ids) {
+        let options = TransferOptions {
+            message_digest: Some(message_digest),
+            ..*row.transfer.options
+        };
+        row.transfer = row.transfer.with_options(options);
+        file.add_row(row, ids.iter().chain([&salt]).map(String::as_str));
+    }
+    Ok(Message { header, file })
+}
+
+/// Passes through an envelope, which must have no values of its own, to the next `Document`, and returns the name of its message.
+fn find_document(reader: &mut XmlReader<'_>) -> Result<Option<String>> {
+    loop {
+        let depth = reader.depth();
+        let element = match reader.read_start()? {
+            Some(start) => start.element,
+            None if depth == 0 => return Ok(None),
+            None => continue,
+        };
+        let (namespace, local_name) = element.name[1..].rsplit_once('}').unwrap_or_default();
+        match (namespace.strip_prefix(NAMESPACE_PREFIX), local_name) {
+            (Some(name), "Document") => return Ok(Some(name.to_owned())),
+            (None, "Document") => {
+                bail!("Document has the namespace {namespace:?}, which is not of ISO 20022")
+            }
+            (_, "AppHdr") => {
+                let namespace = namespace.to_owned();
+                reader.set_namespace(Some(&namespace));
+                let header = reader.read_subtree(element)?;
+                reader.set_namespace(None);
+                check_application_header(&header)?;
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_application_header(header: &Element) -> Result<()> {
+    match header.find_text("CpyDplct")? {
+        None | Some("DUPL") => Ok(()),
+        Some(code) => {
+            bail!("AppHdr/CpyDplct is {code:?}, so the message is a copy for information only")
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Turns one transaction into a row.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use saltmarsh_payment_file::input::{
+    AmountFormat, LedgerFacts, TimeRange, check_reference, parse_execution_date,
+};
+use saltmarsh_types::{Reference, Transfer, TransferOptions};
+
+use super::layout::{CHAIN_CHILDREN, Layout, check_children};
+use super::parties::Party;
+use super::xml::Element;
+use crate::mapping::Mapping;
+
+/// The columns of the results that identify a transaction, and its elements for each.
+pub const ID_COLUMNS: [(&str, [&str; 2]); 3] = [
+    ("instruction_id", ["PmtId/InstrId", "RtrId"]),
+    ("end_to_end_id", ["PmtId/EndToEndId", "OrgnlEndToEndId"]),
+    ("transaction_id", ["PmtId/TxId", "OrgnlTxId"]),
+];
+
+pub struct TransactionParser<'a> {
+    pub layout: &'static Layout,
+    pub format: AmountFormat<'a>,
+    pub mapping: &'a Mapping,
+    pub ledger: &'a LedgerFacts,
+}
+
+impl TransactionParser<'_> {
+    /// `parent` is the `PmtInf` or `GrpHdr` that has the values which transactions share.
+    pub fn parse_transaction(
+        &self,
+        transaction: &Element,
+        parent: &Element,
+    ) -> Result<(Transfer, TimeRange)> {
+        let (layout, mapping) = (self.layout, self.mapping);
+        check_children(transaction, layout.transaction_children, mapping)?;
+        ensure!(
+            transaction.find_element("Amt/EqvtAmt")?.is_none(),
+            "Amt has EqvtAmt, but the network converts no currency"
+        );
+        let amount = self.parse_amount(transaction.get_element(layout.amount_path)?)?;
+        let chain = match layout.chain_name {
+            Some(name) => transaction.find_element(name)?,
+            None => Some(transaction),
+        };
+        if let (Some(chain), Some(_)) = (chain, layout.chain_name) {
+            check_children(chain, CHAIN_CHILDREN, mapping)?;
+        }
+        let find_in_chain = |name: &str| match chain {
+            Some(chain) => find_inherited(chain, parent, name),
+            None => Ok(None),
+        };
+        let build_party = |name: &'static str, agent_name, intermediary| {
+            // In a return, the party itself can be a bank.
+            let own_agent = find_in_chain(&format!("{name}Agt"))?;
+            anyhow::Ok(Party {
+                name,
+                account: find_in_chain(&format!("{name}Acct"))?,
+                own_agent: own_agent.or(find_in_chain(&format!("{name}/Agt"))?),
+                settling_agent: find_inherited(transaction, parent, agent_name)?,
+                intermediary,
+            })
+        };
+        let previous_agent = find_in_chain("PrvsInstgAgt1")?.or(find_in_chain("PrvsInstgAgt")?);
+        let debtor = build_party("Dbtr", "InstgAgt", None)?;
+        ensure!(
+            previous_agent.is_none() || debtor.settling_agent.is_some(),
+            "the payment has passed through PrvsInstgAgt1, but no InstgAgt names its payer"
+        );
+        let creditor = build_party("Cdtr", "InstdAgt", find_in_chain("IntrmyAgt1")?)?;
+        let [payer, payee] =
+            [debtor, creditor].map(|party| party.resolve_account(mapping, self.format.currency));
+        let (payer, payee) = match (payer, payee) {
+            (Err(first), Err(second)) => return Err(anyhow!("{first}; {second}")),
+            (payer, payee) => (payer?, payee?),
+        };
+        let transfer = Transfer {
+            reference: parse_uetr(transaction, "PmtId/UETR")?,
+            ..Transfer::new(
+                self.ledger.check_payer(payer)?,
+                self.ledger.check_account("payee", payee)?,
+                amount,
+            )
+        };
+        let options = TransferOptions {
+            original_reference: parse_uetr(transaction, "OrgnlUETR")?,
+            ..TransferOptions::NONE
+        };
+        let mut execution_time = TimeRange::default();
+        for element in [transaction, parent] {
+            if let Some(date) = element.find_element(layout.date_name)? {
+                execution_time = execution_time.max(self.parse_date(date)?);
+            }
+        }
+        Ok((transfer.with_options(options), execution_time))
+    }
+
+    /// Returns the minor units of an element with the attribute `Ccy`.
+    pub fn parse_amount(&self, element: &Element) -> Result<u64> {
+        let (name, currency) = (&element.name, self.format.currency);
+        let code = (element.currency.as_deref()).with_context(|| format!("{name} lacks Ccy"))?;
+        ensure!(
+            code == currency,
+            "{name} is in {code:?}, but the network's currency is {currency}"
+        );
+        self.parse_decimal(element)
+    }
+
+    /// Returns the minor units of an XML Schema decimal, which has no grouping and can omit the digits
+    /// on one side of its point.
+    pub fn parse_decimal(&self, element: &Element) -> Result<u64> {
+        let (name, text) = (&element.name, element.get_text()?);
+        let number = text.strip_prefix('+').unwrap_or(text);
+        let (integer, fraction) = number.split_once('.').unwrap_or((number, ""));
+        let mut digits = integer.bytes().chain(fraction.bytes()).peekable();
+        ensure!(
+            digits.peek().is_some() && digits.all(|byte| byte.is_ascii_digit()),
+            "{name} {text:?} is not a non-negative decimal number such as 1234.50"
+        );
+        (self.format.parse_amount(&format!("0{integer}.{fraction}0")))
+            .map_err(|reason| anyhow!("{name} {text:?} {reason}"))
+    }
+
+    fn parse_date(&self, element: &Element) -> Result<TimeRange> {
+        let name = &element.name;
+        let text = match element.children.as_slice() {
+            [choice] if matches!(choice.name.as_str(), "Dt" | "DtTm") => choice.get_text()?,
+            _ => element.get_text()?,
+        };
+        let (date, rest) = (text.split_at_checked("2027-01-31".len()))
+            .filter(|(date, _)| date.parse::<jiff::civil::Date>().is_ok())
+            .with_context(|| format!("{name} {text:?} is not a date such as 2027-01-31"))?;
+        // A date can have an offset, and then begins at that zone's midnight.
+        let time = match rest.starts_with('T') {
+            true => text.to_owned(),
+            false => format!("{date}T00:00:00{rest}"),
+        };
+        parse_execution_date(&time, None, self.ledger.time)
+            .map_err(|reason| anyhow!("{name} {text:?} {reason}"))
+    }
+}
+
+/// Returns the values of [`ID_COLUMNS`].
+pub fn list_ids(transaction: &Element) -> [&str; ID_COLUMNS.len()] {
+    ID_COLUMNS.map(|(_, paths)| {
+        let mut values = paths.into_iter();
+        (values.find_map(|path| transaction.find_text(path).ok()?)).unwrap_or("")
+    })
+}
+
+fn find_inherited<'a>(
+    element: &'a Element,
+    parent: &'a Element,
+    path: &str,
+) -> Result<Option<&'a Element>> {
+    Ok(element.find_element(path)?.or(parent.find_element(path)?))
+}
+
+fn parse_uetr(transaction: &Element, path: &str) -> Result<Option<Reference>> {
+    let Some(text) = transaction.find_text(path)? else {
+        return Ok(None);
+    };
+    let reference =
+        (text.parse().ok()).with_context(|| format!("{path} {text:?} is not a UUID"))?;
+    check_reference(reference).with_context(|| path.to_owned())?;
+    Ok(Some(reference))
+}

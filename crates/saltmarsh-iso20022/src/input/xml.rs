@@ -1,0 +1,210 @@
+//! Reads XML one subtree at a time, so that memory does not grow with the number of transactions.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quick_xml::escape::resolve_xml_entity;
+use quick_xml::events::{BytesStart, Event};
+use quick_xml::name::ResolveResult;
+use quick_xml::{NsReader, XmlVersion};
+
+const MAX_DEPTH: usize = 64;
+const MAX_TAG_BYTES: usize = 4096;
+/// The limit of one header or transaction, with all of its descendants.
+const MAX_SUBTREE_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, Default)]
+pub struct Element {
+    /// The local name. Outside the namespace of the message, `{NAMESPACE}` precedes it.
+    pub name: String,
+    pub children: Vec<Element>,
+    text: String,
+    /// The attribute `Ccy`.
+    pub currency: Option<String>,
+}
+
+impl Element {
+    /// Follows `path`, whose names are separated by slashes. Fails if an element on it is repeated.
+    pub fn find_element(&self, path: &str) -> Result<Option<&Self>> {
+        let mut element = self;
+        for name in path.split('/') {
+            let mut matches = element.children.iter().filter(|child| child.name == name);
+            let Some(child) = matches.next() else {
+                return Ok(None);
+            };
+            ensure!(
+                matches.next().is_none(),
+                "{} has more than one {name}",
+                element.name
+            );
+            element = child;
+        }
+        Ok(Some(element))
+    }
+
+    pub fn get_element(&self, path: &str) -> Result<&Self> {
+        (self.find_element(path)?).with_context(|| format!("{} lacks {path}", self.name))
+    }
+
+    pub fn find_text(&self, path: &str) -> Result<Option<&str>> {
+        self.find_element(path)?.map(Self::get_text).transpose()
+    }
+
+    pub fn get_text(&self) -> Result<&str> {
+        ensure!(
+            self.children.is_empty(),
+            "{} has elements instead of a value",
+            self.name
+        );
+        Ok(self.text.trim())
+    }
+}
+
+/// An element whose content has not been read.
+pub struct Start {
+    pub element: Element,
+    pub line_number: usize,
+}
+
+pub struct XmlReader<'a> {
+    reader: NsReader<&'a [u8]>,
+    text: &'a str,
+    depth: usize,
+    /// The namespace of the message, once it is known.
+    namespace: Option<String>,
+    /// An offset in `text`, and its line number.
+    position: (usize, usize),
+}
+
+impl<'a> XmlReader<'a> {
+    pub fn new(text: &'a str) -> Self {
+        let mut reader = NsReader::from_str(text);
+        reader.config_mut().expand_empty_elements = true;
+        Self {
+            reader,
+            text,
+            depth: 0,
+            namespace: None,
+            position: (0, 1),
+        }
+    }
+
+    pub fn set_namespace(&mut self, namespace: Option<&str>) {
+        self.namespace = namespace.map(str::to_owned);
+    }
+
+    pub fn depth(&self) -> usize {
+        self.depth
+    }
+
+    pub fn get_line_number(&mut self) -> usize {
+        let (start, line_number) = self.position;
+        let end = (self.reader.buffer_position() as usize).clamp(start, self.text.len());
+        let bytes = self.text.as_bytes()[start..end].iter();
+        self.position = (
+            end,
+            line_number + bytes.filter(|&&byte| byte == b'\n').count(),
+        );
+        self.position.1
+    }
+
+    /// Returns the next child of the current element, or `None` at the end of that element or the text.
+    pub fn read_start(&mut self) -> Result<Option<Start>> {
+        let mut text = String::new();
+        let element = self.read_child(&mut text)?;
+        ensure!(
+            text.trim().is_empty(),
+            "there is text where an element is expected"
+        );
+        Ok(element.map(|element| Start {
+            element,
+            line_number: self.get_line_number(),
+        }))
+    }
+
+    /// Reads the content of `element`, whose start was the last event.
+    pub fn read_subtree(&mut self, mut element: Element) -> Result<Element> {
+        let end_offset = self.reader.buffer_position() + MAX_SUBTREE_BYTES;
+        self.read_content(&mut element, end_offset)?;
+        Ok(element)
+    }
+
+    fn read_content(&mut self, element: &mut Element, end_offset: u64) -> Result<()> {
+        loop {
+            let child = self.read_child(&mut element.text)?;
+            ensure!(
+                self.reader.buffer_position() <= end_offset,
+                "a header or transaction exceeds the limit of {MAX_SUBTREE_BYTES} bytes in {}",
+                element.name
+            );
+            let Some(mut child) = child else {
+                return Ok(());
+            };
+            self.read_content(&mut child, end_offset)?;
+            element.children.push(child);
+        }
+    }
+
+    /// Appends the character data before the next start or end tag to `text`.
+    fn read_child(&mut self, text: &mut String) -> Result<Option<Element>> {
+        loop {
+            let event = self.reader.read_event();
+            match event.map_err(|error| anyhow!("the XML is malformed: {error}"))? {
+                Event::Start(start) | Event::Empty(start) => {
+                    return self.start_element(&start).map(Some);
+                }
+                Event::End(_) => {
+                    self.depth -= 1;
+                    return Ok(None);
+                }
+                Event::Text(content) if text.is_empty() && content.trim().is_empty() => {}
+                Event::Text(content) => text.push_str(&content.xml10_content()),
+                Event::CData(content) => text.push_str(&content.xml10_content()),
+                Event::GeneralRef(reference) => {
+                    match reference.resolve_char_ref()? {
+                        Some(character) => text.push(character),
+                        None => text.push_str(resolve_xml_entity(&reference).context(
+                            "the XML has an unknown entity; write an ampersand as &amp;",
+                        )?),
+                    }
+                }
+                Event::DocType(_) => bail!("a message must not have a DTD (DOCTYPE)"),
+                Event::Comment(_) | Event::Decl(_) | Event::PI(_) => {}
+                Event::Eof if self.depth == 0 => return Ok(None),
+                Event::Eof => bail!("the file ends inside an element, so it is incomplete"),
+            }
+        }
+    }
+
+    fn start_element(&mut self, start: &BytesStart<'_>) -> Result<Element> {
+        self.depth += 1;
+        ensure!(
+            self.depth <= MAX_DEPTH,
+            "the nesting exceeds the limit of {MAX_DEPTH} elements"
+        );
+        ensure!(
+            start.len() <= MAX_TAG_BYTES,
+            "a tag exceeds the limit of {MAX_TAG_BYTES} bytes"
+        );
+        let (namespace, local_name) = self.reader.resolver().resolve_element(start.name());
+        let local_name = local_name.into_inner();
+        let name = match namespace {
+            ResolveResult::Bound(namespace) if self.namespace.as_deref() == Some(namespace.0) => {
+                local_name.to_owned()
+            }
+            ResolveResult::Bound(namespace) => format!("{{{}}}{local_name}", namespace.0),
+            ResolveResult::Unbound => format!("{{}}{local_name}"),
+            ResolveResult::Unknown(prefix) => bail!("the prefix {prefix:?} has no namespace"),
+        };
+        let mut currency = None;
+        for attribute in start.attributes() {
+            let attribute = attribute.map_err(|error| anyhow!("{local_name}: {error}"))?;
+            if attribute.key.0 == "Ccy" {
+                currency = Some(attribute.normalized_value(XmlVersion::Implicit1_0)?.into());
+            }
+        }
+        Ok(Element {
+            name,
+            currency,
+            ..Element::default()
+        })
+    }
+}
