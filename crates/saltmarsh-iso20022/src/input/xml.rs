@@ -155,7 +155,7 @@ impl<'a> XmlReader<'a> {
                     self.depth -= 1;
                     return Ok(None);
                 }
-                Event::Text(content) if text.is_empty() && content.trim().is_empty() => {}
+                Event::Text(content) if text.is_empty() && content.trim_ascii().is_empty() => {}
                 Event::Text(content) => text.push_str(&content.xml10_content()),
                 Event::CData(content) => text.push_str(&content.xml10_content()),
                 Event::GeneralRef(reference) => {

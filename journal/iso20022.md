@@ -1,0 +1,40 @@
+# ISO 20022
+
+## Problem
+
+Banks exchange payments as ISO 20022 messages, and each had to translate them into CSV. A translation can lose what prevents a double payment: the message's ID, its totals and its UETRs.
+
+A message now becomes an ordinary payment file. The run, its registration and the duplicate check are unchanged.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The parser | `quick-xml`, one transaction's tree at a time | A tree of the whole file: by estimate several GB for 512 MiB. Types generated from the schemas: one set for each of 35 versions, and unknown elements are dropped silently. |
+| Unknown elements | A list of those that cannot change a payment. Any other refuses the message. | A list of the dangerous ones, which each new version outdates. |
+| The digest | One salt and digest for the whole file | A salt per transfer hashes the file once for each: 53 TB for the large file below. A digest of each transaction's own bytes hides the other payments better, but nobody has those bytes as a file. |
+| Account numbers other than IBANs | The key includes the agent. | The number alone would pay one bank's customer for another's. |
+| A listed account behind another bank | Refused | Either choice can credit the customer twice or not at all. |
+| pacs.002 | Written beside the CSV results, and replaced whenever it exists | Written instead of them: the other file would keep a rejection that a retry has paid. |
+
+The registration covers the digest. The digest of a file without options is unchanged, and `SM5:RUNO` extends it otherwise.
+So a message that was saved again with other line breaks cannot resume its run. It is refused, and pays nothing.
+
+A shared digest shows a payee which of its receipts came from one message. Proving a payment's text discloses the whole message.
+
+## Checks
+
+Thirteen public Fedwire samples were each paid on a new network, with `USD` replaced by its currency. So were eight files of `sepaxml`, in versions 03, 09, 10 and 11.
+Every pacs.002, camt.053 and camt.054 output of those runs validated against its public schema. The element lists were compared with the schemas of those versions, pacs.008.001.08 and pacs.004.001.10.
+The other accepted versions were not tested.
+
+100,000 payments, in a development build on a machine with a load average of 90, three runs each:
+
+| Input | Size | `--check` | Paying |
+|---|---|---|---|
+| CSV | 4.8 MB | 0.7 to 0.9 s | 2.1 to 2.9 s |
+| pacs.008 with postal addresses and indentation | 265 MB | 6.4 to 6.9 s | 7.7 to 8.5 s |
+
+The aim was twice the time of the CSV file, and that message misses it. Its profile is flat: a third is the tokenizer, a sixth allocation, and 5% the digest.
