@@ -44,6 +44,8 @@ impl CpuCosts {
 pub struct HostLoad {
     /// Replaces [`CpuCosts::disk_sync`].
     pub disk_sync: Option<Duration>,
+    /// Replaces [`CpuCosts::received_message`] on the consensus lane.
+    pub consensus_message: Option<Duration>,
     /// All tasks of the validator take turns on this share of one core.
     pub core_share: Option<f64>,
     /// The longest time for which a step of the consensus thread waits for the scheduler.
@@ -88,8 +90,11 @@ impl Cluster {
         received_counts: &mut [u32],
     ) -> Duration {
         let (costs, [earlier, later]) = (self.config.cpu_costs, counters);
-        let mut take_reading_time =
-            |lane: Lane| costs.received_message * mem::take(&mut received_counts[lane as usize]);
+        let consensus_message = self.nodes[node].host_load.consensus_message;
+        let mut take_reading_time = |lane: Lane| {
+            let cost = consensus_message.filter(|_| lane == Lane::Consensus);
+            cost.unwrap_or(costs.received_message) * mem::take(&mut received_counts[lane as usize])
+        };
         match output {
             TaskOutput::Consensus(output) => {
                 let signature_count = later.signed_votes.saturating_sub(earlier.signed_votes);

@@ -1,4 +1,4 @@
-//! What hosts and networks do to honest validators: pauses, slow disks, CPU contention and partitions.
+//! What hosts and networks do to honest validators: pauses, crashes, slow disks, CPU contention and partitions.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -40,6 +40,9 @@ pub struct Disturbances {
     /// All tasks of a validator share this percentage of one core [default: a core per task]
     #[arg(long, value_parser = parse_cpu_percent)]
     pub cpu_percent: Option<f64>,
+    /// The CPU time for receiving a consensus message [default: 7]
+    #[arg(long)]
+    pub consensus_message_us: Option<u64>,
     /// Each step of a consensus thread waits for the scheduler for a random time up to this
     #[arg(long, default_value_t = 0)]
     pub consensus_delay_ms: u64,
@@ -49,6 +52,18 @@ pub struct Disturbances {
     /// Apply the options for disks, CPU time and scheduling only to the validator that leads when they start
     #[arg(long = "disturb-leader")]
     pub disturbs_only_leader: bool,
+    /// Apply those options only to this many random honest validators other than that leader
+    #[arg(long = "disturbed-voters", conflicts_with = "disturbs_only_leader")]
+    pub disturbed_voter_count: Option<usize>,
+    /// Kill the leader this long after the load starts
+    #[arg(long)]
+    pub crash_at_s: Option<u64>,
+    /// The random honest validators that are killed with it
+    #[arg(long = "crashed-voters", default_value_t = 0, requires = "crash_at_s")]
+    pub crashed_voter_count: usize,
+    /// Restart them all after this time [default: never]
+    #[arg(long, requires = "crash_at_s")]
+    pub crash_duration_s: Option<u64>,
     /// The share of packets that one honest validator other than the leader loses
     #[arg(long, default_value_t = 0.0, value_parser = parse_percent)]
     pub voter_loss_percent: f64,
@@ -72,6 +87,7 @@ pub(super) struct DisturbanceSchedule {
     next_pause_at: Duration,
     resume_times: BTreeMap<NodeIndex, Duration>,
     pub pause_count: usize,
+    crashed_nodes: Vec<NodeIndex>,
 }
 
 impl DisturbanceSchedule {
@@ -85,6 +101,7 @@ impl DisturbanceSchedule {
             next_pause_at: Duration::ZERO,
             resume_times: BTreeMap::new(),
             pause_count: 0,
+            crashed_nodes: Vec::new(),
         }
     }
 
@@ -102,10 +119,27 @@ impl DisturbanceSchedule {
         let has_passed = |time_s| now >= STARTUP_DURATION + Duration::from_secs(time_s);
         let is_due =
             has_passed(self.options.start_s) && !self.options.end_s.is_some_and(has_passed);
-        let lacks_leader = is_due && self.options.disturbs_only_leader && leader.is_none();
+        let needs_leader =
+            self.options.disturbs_only_leader || self.options.disturbed_voter_count.is_some();
+        let lacks_leader = is_due && needs_leader && leader.is_none();
         if is_due != self.is_active && !lacks_leader {
             self.is_active = is_due;
             self.apply_conditions(cluster, honest_nodes, leader);
+        }
+        if let Some(crash_at_s) = self.options.crash_at_s.filter(|&time_s| has_passed(time_s)) {
+            let duration_s = self.options.crash_duration_s;
+            if duration_s.is_some_and(|duration_s| has_passed(crash_at_s + duration_s)) {
+                for node in self.crashed_nodes.drain(..) {
+                    cluster.start_node(node);
+                }
+            } else if self.crashed_nodes.is_empty() && leader.is_some() {
+                let voter_count = self.options.crashed_voter_count;
+                self.crashed_nodes = self.draw_voters(honest_nodes, leader, voter_count);
+                self.crashed_nodes.extend(leader);
+                for &node in &self.crashed_nodes {
+                    cluster.kill_node(node);
+                }
+            }
         }
         if let Some(interval_ms) = self.options.pause_interval_ms
             && self.is_active
@@ -117,6 +151,16 @@ impl DisturbanceSchedule {
         }
     }
 
+    fn draw_voters(
+        &mut self,
+        honest_nodes: &[NodeIndex],
+        leader: Option<NodeIndex>,
+        count: usize,
+    ) -> Vec<NodeIndex> {
+        let voters = honest_nodes.iter().filter(|&&node| Some(node) != leader);
+        voters.copied().choose_multiple(&mut self.random, count)
+    }
+
     fn apply_conditions(
         &mut self,
         cluster: &mut Cluster,
@@ -126,6 +170,7 @@ impl DisturbanceSchedule {
         let options = self.options;
         let load = HostLoad {
             disk_sync: options.disk_sync_ms.map(Duration::from_millis),
+            consensus_message: options.consensus_message_us.map(Duration::from_micros),
             core_share: options.cpu_percent.map(|percent| percent / 100.0),
             consensus_delay: Duration::from_millis(options.consensus_delay_ms),
             relay_delay: Duration::from_millis(options.relay_delay_ms),
@@ -134,6 +179,8 @@ impl DisturbanceSchedule {
             .iter()
             .filter(|&&node| self.is_active && Some(node) != leader);
         let lossy_node = voters.choose(&mut self.random);
+        let disturbed_voters = (options.disturbed_voter_count)
+            .map(|count| self.draw_voters(honest_nodes, leader, count));
         for node in cluster.list_nodes() {
             let is_lossy = lossy_node == Some(&node);
             cluster.set_loss_probability(
@@ -144,8 +191,9 @@ impl DisturbanceSchedule {
                     0.0
                 },
             );
-            let is_loaded =
-                self.is_active && (!options.disturbs_only_leader || leader == Some(node));
+            let is_loaded = self.is_active
+                && (!options.disturbs_only_leader || leader == Some(node))
+                && (disturbed_voters.as_ref()).is_none_or(|voters| voters.contains(&node));
             cluster.set_host_load(node, if is_loaded { load } else { HostLoad::default() });
         }
         if options.has_partition {

@@ -36,6 +36,9 @@ pub struct SdkOptions {
     /// Submit through this many SDK clients [default: directly to honest validators]
     #[arg(long = "sdk-clients", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub client_count: Option<u32>,
+    /// Each participant always uses the same one of them [default: a random one for each batch]
+    #[arg(long = "client-per-participant", requires = "client_count")]
+    pub has_client_per_participant: bool,
     /// What the faulty validators do to clients from the onset. Without an attack, f validators are faulty in this only
     #[arg(long, value_enum, requires = "client_count")]
     pub ingress_fault: Option<IngressFault>,
@@ -53,6 +56,8 @@ pub struct SdkSummary {
     pub batch_count: usize,
     /// The requests that contained a batch.
     pub request_count: usize,
+    /// Those of them that a validator declined.
+    pub refusal_count: usize,
     /// The batches that took more than a second.
     pub slow_batch_count: usize,
     /// These two count from the onset.
@@ -72,8 +77,9 @@ impl fmt::Display for SdkSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "SDK: {:.2} requests per batch; {:.2}% of the batches above 1 s; since the onset {} handshakes, {} changes of primary, {} faulty answers",
+            "SDK: {:.2} requests per batch, {} refused; {:.2}% of the batches above 1 s; since the onset {} handshakes, {} changes of primary, {} faulty answers",
             self.get_requests_per_batch(),
+            self.refusal_count,
             100.0 * self.slow_batch_count as f64 / self.batch_count.max(1) as f64,
             self.handshake_count,
             self.primary_change_count,
@@ -107,6 +113,7 @@ pub(super) struct SdkClients {
     random: ChaCha8Rng,
     wan: WanConfig,
     clients: Vec<Client>,
+    has_client_per_participant: bool,
     servers: ApiServers,
     onset_time: Duration,
     next_poll_at: Duration,
@@ -123,13 +130,15 @@ impl SdkClients {
     pub fn new(scenario: &Scenario) -> Option<Self> {
         let mut random = ChaCha8Rng::seed_from_u64(scenario.seed);
         random.set_stream(2);
+        let parameters = scenario.build_config().genesis.parameters;
+        let block_interval = Duration::from_millis(parameters.block_interval_ms);
         let create_client = |_| {
             let mut dispatcher = Dispatcher::new(random.random());
             dispatcher.set_config(NetworkConfig {
                 validators: (0..scenario.validator_count as u32)
                     .map(ValidatorId)
                     .collect(),
-                block_interval: Duration::from_millis(scenario.block_interval_ms),
+                block_interval,
                 batch_ttl: Duration::from_millis(Parameters::default().batch_ttl_ms),
                 are_validators_trusted: false,
             });
@@ -155,6 +164,7 @@ impl SdkClients {
             random,
             wan: WanConfig::default(),
             clients,
+            has_client_per_participant: scenario.sdk.has_client_per_participant,
             onset_time,
             next_poll_at: Duration::ZERO,
             events: BTreeMap::new(),
@@ -181,7 +191,10 @@ impl SdkClients {
     }
 
     pub fn submit_batch(&mut self, now: Duration, batch: Batch) {
-        let index = draw_zipf_index(&mut self.random, self.clients.len(), CLIENT_ZIPF_EXPONENT);
+        let index = match self.has_client_per_participant {
+            true => batch.key().participant.0 as usize % self.clients.len(),
+            false => draw_zipf_index(&mut self.random, self.clients.len(), CLIENT_ZIPF_EXPONENT),
+        };
         let client = &mut self.clients[index];
         let request = SubmissionRequest {
             batch_size_bytes: Some(batch.encoding().len()),
@@ -275,6 +288,8 @@ impl SdkClients {
             }
             Response::Body(id, answer) => {
                 client.dispatcher.handle_answer(now, id, answer);
+                self.summary.refusal_count +=
+                    usize::from(matches!(answer, Answer::Declined { .. }));
                 if let Answer::Executed { .. } = answer
                     && let Some((batch, submitted_at)) = client.batches.remove(&id.submission)
                 {
