@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use saltmarsh_engine::{Services, Validator};
-use saltmarsh_types::{Height, View};
+use saltmarsh_types::{Height, Parameters, View};
 
 use super::Checker;
 use crate::NodeIndex;
@@ -13,6 +13,7 @@ const MAX_SIMULTANEOUS_STEPS: usize = 2000;
 /// Per second and peer. It admits the bursts of both limiters of C4.
 const MAX_EGRESS_MESSAGES: usize = 1000;
 const MAX_EGRESS_BYTES: usize = 4 << 20;
+const DEFAULT_PAYLOAD_BYTES_PER_S: u64 = 10_000_000;
 /// The views that C3 and C6 retain around those that are not final.
 const RETAINED_VIEW_MARGIN: u64 = 48;
 /// Two certificates, the votes and a block.
@@ -55,8 +56,17 @@ impl Checker {
         );
     }
 
-    pub fn check_egress(&mut self, time: Duration, node: NodeIndex, size_bytes: usize) {
+    /// The bound of the bytes grows with `max_payload_bytes_per_s` above its default.
+    pub fn check_egress(
+        &mut self,
+        time: Duration,
+        node: NodeIndex,
+        size_bytes: usize,
+        parameters: &Parameters,
+    ) {
         let peer_count = self.nodes.len() - 1;
+        let factor = parameters.max_payload_bytes_per_s / DEFAULT_PAYLOAD_BYTES_PER_S;
+        let max_bytes = MAX_EGRESS_BYTES * peer_count * factor.clamp(1, 10) as usize;
         let usage = &mut self.nodes[node].usage;
         if std::mem::replace(&mut usage.egress_second, time.as_secs()) != time.as_secs() {
             (usage.egress_message_count, usage.egress_bytes) = (0, 0);
@@ -66,7 +76,7 @@ impl Checker {
         usage.total_egress_bytes += size_bytes as u64;
         assert!(
             usage.egress_message_count <= MAX_EGRESS_MESSAGES * peer_count
-                && usage.egress_bytes <= MAX_EGRESS_BYTES * peer_count,
+                && usage.egress_bytes <= max_bytes,
             "resource bound: node {node} sends {} messages with {} bytes in one second",
             usage.egress_message_count,
             usage.egress_bytes

@@ -327,8 +327,9 @@ impl Cluster {
                 if self.is_connected(sender, recipient) {
                     recipient_count += 1;
                     self.charge_cpu_time(sender, self.config.cpu_costs.sent_message);
+                    let parameters = &self.config.genesis.parameters;
                     self.checker
-                        .check_egress(self.time, sender, payload.bytes.len());
+                        .check_egress(self.time, sender, payload.bytes.len(), parameters);
                     self.filter_envelope(Envelope {
                         sender,
                         recipient,
