@@ -160,12 +160,11 @@ impl Consensus {
         leader_delay: Duration,
     ) {
         let proposed_at = arrived_at.saturating_sub(leader_delay);
-        self.window.record_block(
-            view,
-            header.payload_size as usize,
-            proposed_at,
-            self.is_leader(),
-        );
+        if view > self.pacemaker.complete_view() {
+            let payload_bytes = header.payload_size as usize;
+            self.window
+                .record_block(view, payload_bytes, proposed_at, self.is_leader());
+        }
         self.rate_cap.record_block(header, arrived_at);
         self.vote_times.record_vote(view, arrived_at);
     }

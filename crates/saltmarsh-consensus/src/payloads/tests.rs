@@ -164,7 +164,7 @@ fn complete_blocks(
     payload_bytes: Option<usize>,
     delay: Duration,
 ) -> usize {
-    let get_budget = |window: &PayloadWindow| window.get_full_budget(Some(1 << 30)).unwrap();
+    let get_budget = |window: &PayloadWindow| window.get_full_budget(false).unwrap();
     for _ in 0..20 {
         let window_bytes = match 2 * get_budget(window) {
             bytes if bytes < 512 * KIB => bytes,
@@ -183,7 +183,7 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_160_kib_when_blocks_are_s
     for (payload_bytes, delay_ms, expected_kib) in [
         (Some(KIB), 10, 80),
         (None, 450, 80),
-        (None, 100, 3072),
+        (None, 100, 4096),
         (None, 600, 80),
     ] {
         let budget = complete_blocks(&mut window, payload_bytes, delay_ms * MILLISECOND);
@@ -219,15 +219,32 @@ fn window_grows_by_the_spare_delay_beyond_the_round_trip_and_is_halved_by_a_new_
 
 #[test]
 fn one_fast_block_doubles_the_budget_of_its_leader_only() {
-    for (is_own, expected_kib) in [(true, 1024), (false, 256)] {
+    for (is_own, expected_kib) in [(true, 1024), (false, 512)] {
         let mut window = PayloadWindow::new(&build_validators(4));
         window.record_block(View(1), 512 * KIB, Duration::ZERO, is_own);
         window.record_completion(MILLISECOND, View(1), Duration::ZERO, VIEW_TIMEOUT);
-        assert_eq!(
-            window.get_full_budget(Some(512 * KIB)),
-            Some(expected_kib * KIB)
-        );
+        assert_eq!(window.get_full_budget(false), Some(expected_kib * KIB));
     }
+}
+
+#[test]
+fn one_small_block_only_halves_the_limit_of_the_next_budget() {
+    let mut window = PayloadWindow::new(&build_validators(4));
+    for (view, payload_kib) in [(1, 2048), (2, 32)] {
+        window.record_block(View(view), payload_kib * KIB, Duration::ZERO, true);
+    }
+    window.record_completion(MILLISECOND, View(1), Duration::ZERO, VIEW_TIMEOUT);
+    assert_eq!(window.get_full_budget(false), Some(4096 * KIB));
+}
+
+#[test]
+fn early_blocks_cause_at_most_3000_votes_per_second() {
+    let get_interval =
+        |count| PayloadWindow::new(&build_validators(count)).get_large_block_interval();
+    assert_eq!(
+        [13, 151].map(|count| get_interval(count).as_millis()),
+        [50, 99]
+    );
 }
 
 #[test]
@@ -235,9 +252,9 @@ fn leader_at_most_quadruples_the_load_of_the_latest_complete_block() {
     let mut window = PayloadWindow::new(&build_validators(4));
     window.record_block(View(0), 512 * KIB, Duration::ZERO, true);
     window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
-    for view in 1..=9 {
-        assert_eq!(window.get_full_budget(Some(0)).is_some(), view <= 8);
-        window.record_block(View(view), 256 * KIB, Duration::ZERO, true);
+    for view in 1..=5 {
+        assert_eq!(window.get_full_budget(false).is_some(), view <= 4);
+        window.record_block(View(view), 512 * KIB, Duration::ZERO, true);
     }
 }
 
@@ -248,7 +265,7 @@ fn leader_fills_one_window_and_voter_admits_half_as_much_again() {
     window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
     for view in 1..=5 {
         let expected_budget = (view <= 2).then_some(256 * KIB);
-        assert_eq!(window.get_full_budget(Some(0)), expected_budget);
+        assert_eq!(window.get_full_budget(false), expected_budget);
         assert_eq!(window.admits_payload(256 * KIB), view <= 3);
         assert!(window.admits_payload(32 * KIB));
         window.record_block(View(view), 256 * KIB, Duration::ZERO, false);

@@ -108,10 +108,11 @@ fn leader_budget_starts_at_40_kib_and_grows_while_full_blocks_complete_quickly()
         budgets.iter().any(|&budget| budget > 512 << 10),
         "{budgets:?}"
     );
-    assert!(
-        budgets.is_sorted_by(|previous, next| *next <= (4 * previous).max(256 << 10)),
-        "{budgets:?}"
-    );
+    let mut recent_bytes = 0;
+    for &budget in &budgets {
+        assert!(budget <= (4 * recent_bytes).max(256 << 10), "{budgets:?}");
+        recent_bytes = budget.max(recent_bytes / 2);
+    }
     assert_eq!(fixture.list_failure_causes(), []);
 }
 
@@ -146,6 +147,23 @@ fn voter_defers_a_block_above_its_window_unless_it_ends_the_epoch_or_t_is_raised
         if is_boundary {
             block.header.next_validator_set = Digest([1; 32]);
         }
+        fixture.deliver_proposal(&block);
+        assert_eq!(
+            fixture.own_votes.contains(&block.get_notarize_vote()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn voter_with_the_initial_window_admits_the_size_that_a_quorum_has_notarized() {
+    const NOTARIZED_BYTES: usize = 600 << 10;
+    for (payload_size, expected) in [(NOTARIZED_BYTES, true), (NOTARIZED_BYTES + 1, false)] {
+        let mut fixture = Fixture::start_leader(16, 0);
+        let payload = vec![1; NOTARIZED_BYTES];
+        let parent = fixture.build_block_with_state(&fixture.genesis, 1, &payload, |_| {});
+        fixture.deliver_final_block(&parent);
+        let block = fixture.build_block(&parent.header, 1, &vec![1; payload_size]);
         fixture.deliver_proposal(&block);
         assert_eq!(
             fixture.own_votes.contains(&block.get_notarize_vote()),

@@ -149,3 +149,22 @@ fn transfers_become_final_while_a_flood_ignores_flow_control() {
         "a flood stops finality"
     );
 }
+
+/// A peak of single transfers through the SDK, with the parameters and the links for it.
+const PEAK_ARGUMENTS: &str = "none --protocol-version 5 --profile high-throughput --link-mbit-s 1000 \
+    --batch-size 1 --sdk-clients 200 --client-per-participant --low-load-s 1";
+
+/// Each block costs the slow voters 74 ms, as the 302 votes of 151 validators do on a quarter of a core.
+#[test]
+fn leader_change_at_the_peak_causes_no_backlog_although_the_quorum_needs_slow_voters() {
+    let report = run_scenario(&format!(
+        "{PEAK_ARGUMENTS} --validators 31 --transfers-per-s 8000 --duration-s 7 --crash-at-s 3 \
+        --disturbed-voters 14 --consensus-message-us 1200"
+    ));
+    let timeline = report.format_timeline();
+    assert_eq!(report.count_failed_honest_terms(), 1, "{timeline}");
+    for second in &report.timeline[5..] {
+        assert!(second.max_latency < Duration::from_secs(1), "{timeline}");
+    }
+    assert_eq!(report.load.sdk.unwrap().refusal_count, 0);
+}
