@@ -770,16 +770,20 @@ OUTCOMES = (
     "payee_closed",
     "acceptance_required",
     "linked_failed",
+    "held",
+    "hold_not_open",
+    "hold_rejected",
 )
 ACCOUNT_STATUSES = ("open", "closed", "acceptance_required")
 
 
 @dataclass(frozen=True)
 class Transfer:
-    """A transfer: its encoding, and its fields as they are reported."""
+    """A transfer or a resolution: its encoding, and its fields as they are reported."""
 
     encoded: bytes
     fields: JsonObject
+    decision: JsonObject = field(default_factory=dict)  # Empty unless it is a resolution.
 
 
 @dataclass(frozen=True)
@@ -807,7 +811,10 @@ class Receipt:
         """Return the `ReceiptLeaf`."""
         identity = (self.participant, self.batch_id.bytes, self.index, self.is_last)
         subject = self.subject
-        encoded = b"\1" + subject.encoded if isinstance(subject, Transfer) else b"\0" + subject
+        if isinstance(subject, Transfer):
+            encoded = (b"\2" if subject.decision else b"\1") + subject.encoded
+        else:
+            encoded = b"\0" + subject
         return struct.pack(">I16sH?", *identity) + encoded + bytes([self.outcome]) + self.salt
 
 
@@ -854,6 +861,7 @@ TRANSFER_FIELDS: dict[str, Callable[[Reader], object]] = {
     "message_digest": lambda reader: reader.read_digest().hex(),
     "original_reference": lambda reader: str(read_uuid(reader)),
     "is_linked": lambda _: True,
+    "is_hold": lambda _: True,
 }
 
 
@@ -870,6 +878,42 @@ def read_transfer(reader: Reader) -> Transfer:
         if flags >> bit & 1:
             fields[name] = read_field(reader)
     return Transfer(reader.get_bytes_since(start), fields)
+
+
+def check_hold(fields: JsonObject) -> None:
+    is_complete = "is_hold" in fields and "deadline_ms" in fields and fields["reference"]
+    require(is_complete, "a hold lacks is_hold, reference or deadline_ms")
+    require("is_linked" not in fields, "a hold is in a linked group")
+    accounts = fields["payer"], fields["payee"]
+    require(ISSUANCE_ACCOUNT not in accounts, "a hold names the issuance account")
+
+
+def read_resolution(reader: Reader) -> Transfer:
+    start = reader.offset
+    decision = {"hold_cursor": format_cursor(reader.read_integer(10))}
+    fields = read_transfer(reader).fields
+    check_hold(fields)
+    if reader.read_kind("option flag", 2):
+        reason = reader.read_raw(4)
+        require(re.fullmatch(rb"[A-Z0-9]+", reason), "a rejection_reason has another character")
+        decision["rejection_reason"] = reason.decode()
+    return Transfer(reader.get_bytes_since(start), fields, decision)
+
+
+def read_transfers(reader: Reader, read_item: Callable[[Reader], Transfer]) -> list[Transfer]:
+    """Decode the transfers or the resolutions of a batch."""
+    start = reader.offset
+    transfers = reader.read_list(read_item, MAX_TRANSFER_COUNT)
+    require(reader.offset - start <= 150_000, "a batch's transfers exceed 150000 bytes")
+    require(transfers, "a batch has no transfers")
+    is_linked = False
+    for transfer in transfers:
+        if "is_hold" in transfer.fields:
+            check_hold(transfer.fields)
+            require(not is_linked, "a hold is in a linked group")
+        is_linked = "is_linked" in transfer.fields
+    require(not is_linked, "a batch ends with a linked transfer")
+    return transfers
 
 
 def read_account_status(reader: Reader) -> str:
@@ -1112,17 +1156,17 @@ def read_receipt_claim(reader: Reader) -> tuple[list[Receipt], JsonObject | None
     identity = reader.read_integer(4), read_batch_id(reader)
     if not is_batch:
         index, is_last = reader.read_integer(2), reader.read_kind("is_last", 2) == 1
-        subject = reader.read_option(read_transfer) or reader.read_digest()
+        kind = reader.read_kind("receipt subject kind", 3)
+        read_item = read_resolution if kind == 2 else read_transfer
+        subject = read_item(reader) if kind else reader.read_digest()
         outcome, salt = reader.read_kind("outcome", len(OUTCOMES)), reader.read_raw(SALT_BYTES)
         return [Receipt(position, *identity, index, is_last, subject, outcome, salt)], None
-    operation = read_operation(reader) if reader.read_kind("content kind", 2) else None
-    transfers: list[Transfer] = []
-    if operation is None:
-        list_start = reader.offset
-        transfers = reader.read_list(read_transfer, MAX_TRANSFER_COUNT)
-        require(reader.offset - list_start <= 150_000, "a batch's transfers exceed 150000 bytes")
-        require(transfers, "a batch has no transfers")
-        require("is_linked" not in transfers[-1].fields, "a batch ends with a linked transfer")
+    kind = reader.read_integer(1)
+    require(kind in {0, 1, 4}, f"content kind {kind} is unsupported")
+    operation = read_operation(reader) if kind == 1 else None
+    transfers = (
+        read_transfers(reader, read_resolution if kind else read_transfer) if kind != 1 else []
+    )
     digest = hash_parts(b"SM1:BODY", reader.get_bytes_since(start))
     require(not reader.read_bytes(2420), "a claimed batch has a signature")
     subjects: Sequence[Transfer | bytes] = transfers if operation is None else [digest]
@@ -1377,6 +1421,22 @@ class Range:
         for record, checkpoint_height in records:
             self.apply_record(record, checkpoint_height)
 
+    def list_holds(self, end_time_ms: int | None) -> list[JsonObject]:
+        """Return each hold's result. Every receipt after the range has at least `end_time_ms`."""
+        results = {}
+        for block in (block for page in self.pages for block in page.blocks):
+            for receipt in block.receipts:
+                outcome, transfer = OUTCOMES[receipt.outcome], receipt.transfer
+                if transfer and outcome == "held":
+                    is_expired = (end_time_ms or 0) > transfer.fields.get("deadline_ms", 2**64)
+                    cursor = f"{block.summary.height}:{receipt.position}"
+                    results[cursor] = "expired" if is_expired else "open"
+                elif transfer and outcome in {"settled", "hold_rejected"}:
+                    cursor = transfer.decision.get("hold_cursor", "")
+                    if cursor in results:
+                        results[cursor] = "accepted" if outcome == "settled" else "rejected"
+        return [{"hold_cursor": cursor, "result": result} for cursor, result in results.items()]
+
     def build_report(self) -> JsonObject:
         summaries = [block.summary for page in self.pages for block in page.blocks]
         summaries.append(self.pages[0].finalization.header.summary)
@@ -1386,6 +1446,7 @@ class Range:
         ]
         end_times = [time for height, time in times if height << 16 <= self.next_cursor]
         has_balances = self.opening_balance is not None
+        holds = self.list_holds(max(end_times, default=None))
         return {
             "participant": self.owner if self.is_account else self.number,
             "account": self.number if self.is_account else None,
@@ -1395,6 +1456,7 @@ class Range:
             "to_time_ms": max(end_times, default=None),
             "opening_balance": str(self.opening_balance) if has_balances else None,
             "closing_balance": str(self.closing_balance) if has_balances else None,
+            **({"holds": holds} if holds else {}),
         }
 
 
@@ -1655,6 +1717,7 @@ def verify_proof(
                 "batch_digest": receipt.batch_digest.hex() if receipt.batch_digest else None,
                 "index": receipt.index,
                 "transfer": receipt.transfer.fields if receipt.transfer else None,
+                **(receipt.transfer.decision if receipt.transfer else {}),
                 "outcome": OUTCOMES[receipt.outcome],
             }
             for block in blocks
@@ -1728,6 +1791,11 @@ def parse_batch_key(text: str) -> tuple[int, uuid.UUID]:
     return int(signer), uuid.UUID(batch_id)
 
 
+def parse_cursor(text: str) -> str:
+    height, separator, index = text.partition(":")
+    return f"{int(height)}:{int(index) if separator else 0}"
+
+
 class StoreOnce(argparse.Action):
     """Refuses a repeated option, of which argparse would keep only the last value."""
 
@@ -1781,6 +1849,12 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
         type=parse_batch_key,
         metavar="PARTICIPANT:BATCH_ID",
         help="exit with status 3 unless the file shows that this batch expired without executing",
+    )
+    parser.add_argument(
+        "--expect-expired-hold",
+        type=parse_cursor,
+        metavar="CURSOR",
+        help="exit with status 3 unless the file shows that this hold expired unpaid",
     )
     expected = parser.add_argument_group(
         "expected payment", "exit with status 3 unless one such transfer has all the given values"
@@ -1901,13 +1975,36 @@ def find_violation(receipts: list[JsonObject], arguments: argparse.Namespace) ->
             salt = parse_hexadecimal(arguments.message_salt, "--message-salt", 32)
         payments = [payment for payment in payments if binds_message(payment, message, salt)]
         expected["message"] = str(arguments.message)
-    has_rejection = any(receipt["outcome"] != "settled" for receipt in receipts)
-    if has_rejection and not (expected or arguments.allow_rejected or arguments.expect_expired):
-        return "a transfer or operation was REJECTED, and --allow-rejected is not set"
+    unsettled = [receipt["outcome"] for receipt in receipts if receipt["outcome"] != "settled"]
+    expects_expiry = arguments.expect_expired or arguments.expect_expired_hold
+    if unsettled and not (expected or arguments.allow_rejected or expects_expiry):
+        subject = "a transfer or operation was REJECTED"
+        if unsettled[0] == "held":
+            subject = "a receipt is of a hold, which is no payment"
+        return f"{subject}, and --allow-rejected is not set"
     if expected and not payments:
         values = ", ".join(f"{name} {value}" for name, value in expected.items())
         return f"no settled transfer moved funds with {values}"
     return None
+
+
+def format_receipt(receipt: JsonObject) -> str:
+    outcome, transfer = receipt["outcome"], receipt["transfer"]
+    status = {
+        "settled": "SETTLED" if is_payment(receipt) else "SETTLED, NO FUNDS MOVED",
+        "held": "HELD, NOT PAID",
+        "hold_rejected": "REJECTED (hold_rejected), NO FUNDS MOVED",
+    }.get(outcome, f"REJECTED ({outcome}), NO EFFECT")
+    subject = "operation"
+    if transfer:
+        subject = "{amount} minor units from account {payer} to {payee}".format(**transfer)
+        values = {**receipt, **transfer}
+        names = (*TRANSFER_FIELDS, "hold_cursor", "rejection_reason")
+        subject += "".join(
+            f", {name} {values[name]}" for name in names if values.get(name) is not None
+        )
+    source = "block {height}, participant {participant}, batch {batch_id}, index {index}"
+    return f"{status}: {subject} ({source.format(**receipt)})"
 
 
 def format_report(report: JsonObject) -> Iterator[str]:
@@ -1918,30 +2015,25 @@ def format_report(report: JsonObject) -> Iterator[str]:
         )
         return
     receipts = report["receipts"]
-    rejected_count = sum(receipt["outcome"] != "settled" for receipt in receipts)
+    held_count = sum(receipt["outcome"] == "held" for receipt in receipts)
+    rejected_count = sum(receipt["outcome"] != "settled" for receipt in receipts) - held_count
     if rejected_count:
         yield f"REJECTED: {rejected_count} of {len(receipts)} receipts in this valid proof"
-    verdict = "certified" if rejected_count else "VERIFIED:"
+    if held_count:
+        yield f"HELD, NOT PAID: {held_count} of {len(receipts)} receipts in this valid proof"
+    verdict = "certified" if rejected_count or held_count else "VERIFIED:"
     remark = "" if any(map(is_payment, receipts)) else "; the proof shows no payment"
     yield f"{verdict} block {report['certified_height']}:{report['certified_digest']}{remark}"
     yield "network {network_id}, epoch {certified_epoch}".format(**report)
     if "range" in report:
-        values = (f"{name} {value}" for name, value in report["range"].items() if value is not None)
+        bounds = {**report["range"], "holds": None}
+        values = (f"{name} {value}" for name, value in bounds.items() if value is not None)
         yield f"COMPLETE RANGE: {', '.join(values)}"
+        for hold in report["range"].get("holds", []):
+            yield "hold {hold_cursor}: {result}".format(**hold)
     for block in report["blocks"]:
         yield "block {height}:{digest}, timestamp_ms {timestamp_ms}".format(**block)
-    for receipt in report["receipts"]:
-        outcome, transfer = receipt["outcome"], receipt["transfer"]
-        status = "SETTLED" if outcome == "settled" else f"REJECTED ({outcome}), NO EFFECT"
-        if outcome == "settled" and not is_payment(receipt):
-            status = "SETTLED, NO FUNDS MOVED"
-        subject = "operation"
-        if transfer:
-            subject = "{amount} minor units from account {payer} to {payee}".format(**transfer)
-            names = [name for name in TRANSFER_FIELDS if transfer.get(name) is not None]
-            subject += "".join(f", {name} {transfer[name]}" for name in names)
-        source = "block {height}, participant {participant}, batch {batch_id}, index {index}"
-        yield f"{status}: {subject} ({source.format(**receipt)})"
+    yield from map(format_receipt, receipts)
     for operation in report["operations"]:
         yield f"operation {json.dumps(operation)}"
     for balance in report["balances"]:
@@ -1961,6 +2053,9 @@ def main(command_line: Sequence[str] | None = None) -> int:
         violation = find_violation(report.get("receipts", []), arguments)
         if (key := arguments.expect_expired) and not proves_expiry(report, anchor, key):
             violation = f"the file does not prove that batch {key[1]} expired"
+        expiry = {"hold_cursor": arguments.expect_expired_hold, "result": "expired"}
+        if expiry["hold_cursor"] and expiry not in report.get("range", {}).get("holds", []):
+            violation = f"the file does not prove that hold {expiry['hold_cursor']} expired"
     except VerificationError as error:
         print(f"NOT VERIFIED: {error}", file=sys.stderr)
         return EXIT_NOT_VERIFIED

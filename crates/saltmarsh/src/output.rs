@@ -121,6 +121,7 @@ pub fn format_execution_block(execution: &Execution) -> String {
 pub fn format_outcome(outcome: Outcome) -> String {
     match outcome {
         Outcome::Settled => "SETTLED".into(),
+        Outcome::Held => "HELD, NOT PAID: no funds moved".into(),
         reason => format!("REJECTED ({reason}): no funds moved"),
     }
 }

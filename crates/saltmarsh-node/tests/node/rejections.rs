@@ -3,11 +3,14 @@
 use reqwest::header::ACCEPT;
 use reqwest::{RequestBuilder, StatusCode};
 use saltmarsh_api::{
-    BINARY_CONTENT_TYPE, BundleRequest, ClaimRequest, Cursor, ErrorCode, ErrorResponse, FeedPage,
-    ProvenFeedPage, StatementResponse, paths,
+    BINARY_CONTENT_TYPE, BatchJson, BatchResponse, BatchStatus, BundleRequest, ClaimRequest,
+    Cursor, ErrorCode, ErrorResponse, FeedPage, ProvenFeedPage, StatementResponse, paths,
 };
-use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Batch, ClaimedReceipts, Height, Transfer};
+use saltmarsh_types::testing::{build_hold, build_transfer};
+use saltmarsh_types::{
+    Batch, BatchContent, BatchKey, ClaimedReceipts, Height, Outcome, ParticipantId, Resolution,
+    Transfer,
+};
 
 use crate::access::{build_operator, build_participant, start_protected_validator};
 use crate::feed::build_query;
@@ -87,6 +90,83 @@ async fn feed_shows_a_rejection_only_to_its_signer_and_operators() {
         let body = fetch_bytes(request.query(&[("format", format)])).await;
         let text = String::from_utf8(body).unwrap();
         assert_eq!(text.matches(REFERENCE).count(), 1, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn both_owners_see_a_hold_only_on_request_and_never_its_failures() {
+    let cluster = start_protected_validator(|_| {}).await;
+    let [payer, payee, third_party] = [0, 1, 2].map(|id| build_participant(&cluster, id));
+    let id = generate_batch_id();
+    let holds = [1, 2, 5000].map(|amount| build_hold(0, 10, amount, id.timestamp_ms() + 59_000));
+    let batch = cluster.sign_transfers(id, holds.to_vec());
+    let height = payer.finalize_batch(&batch).await.height;
+    // Receipts 0 to 2 fail, so that the indexes in both batches differ.
+    let resolutions = [2, 2, 2, 0, 1].map(|index| {
+        let reason = "AC04".parse().ok().filter(|_| index == 1);
+        Resolution::new(
+            Cursor { height, index },
+            holds[usize::from(index)].clone(),
+            reason,
+        )
+    });
+    let content = BatchContent::Resolutions(resolutions.into_iter().collect());
+    let (network, participant) = (&cluster.network, ParticipantId(1));
+    let (network_id, secret_key) = (network.genesis.network_id(), &network.participant_keys[1]);
+    let answer = Batch::sign(
+        network_id,
+        BatchKey { id, participant },
+        &content,
+        secret_key,
+    )
+    .unwrap();
+    let request = payee
+        .build_post(paths::BATCHES)
+        .query(&[("wait_ms", 60_000)]);
+    let response: BatchResponse = fetch_json(request.json(&BatchJson::from(&answer))).await;
+    let BatchStatus::Final(execution) = response.status else {
+        panic!("{response:?}");
+    };
+    assert_eq!(
+        execution.outcomes[2..],
+        [
+            Outcome::HoldNotOpen,
+            Outcome::Settled,
+            Outcome::HoldRejected
+        ]
+    );
+    for (endpoint, query, expected) in [
+        (&payer, "participant=0", &[3][..]),
+        (&payee, "participant=1", &[3]),
+        (&payer, "participant=0&include_holds=true", &[0, 1, 3, 4]),
+        (&payee, "account=10&include_holds=true", &[0, 1, 3, 4]),
+        (&payer, "account=0&include_rejected=true", &[0, 1, 2, 3, 4]),
+        (
+            &payee,
+            "participant=1&include_rejected=true",
+            &[0, 1, 0, 1, 2, 3, 4],
+        ),
+        (
+            &third_party,
+            "participant=2&account=0&include_rejected=true",
+            &[],
+        ),
+    ] {
+        assert_eq!(
+            list_indexes(endpoint, query).await,
+            [expected; 3],
+            "{query}"
+        );
+    }
+    for (endpoint, batch, index) in [
+        (&payee, &batch, 2),
+        (&payer, &answer, 0),
+        (&third_party, &batch, 0),
+    ] {
+        get_refusal(endpoint.build_transfer_proof_get(batch, index)).await;
+    }
+    for (endpoint, batch, index) in [(&payee, &batch, 0), (&payer, &answer, 4)] {
+        fetch_bytes(endpoint.build_transfer_proof_get(batch, index)).await;
     }
 }
 

@@ -61,7 +61,12 @@ fn print_batch(genesis: &Genesis, executed: &ExecutedBatchJson) -> Result<()> {
         batch.batch_id,
         format_signer(batch.participant)
     )?;
-    let mut transfers = batch.transfers.iter().flatten();
+    let resolved = batch
+        .resolutions
+        .iter()
+        .flatten()
+        .map(|item| &item.transfer);
+    let mut transfers = batch.transfers.iter().flatten().chain(resolved);
     executed.outcomes.iter().try_for_each(|&outcome| {
         let description = match transfers.next() {
             Some(&transfer) => format!(

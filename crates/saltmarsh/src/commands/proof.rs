@@ -7,7 +7,7 @@ use saltmarsh_api::files::read_json_document;
 use saltmarsh_api::{BundleRequest, ClaimRequest, MAX_BUNDLE_CLAIMS};
 use saltmarsh_client::{CheckedRange, Client, RangeEnd, RangeStart};
 use saltmarsh_types::{
-    AccountId, BatchKey, Cursor, Height, ParticipantId, RangeSubject, VerifiedFinalization,
+    AccountId, BatchKey, Cursor, Height, Outcome, ParticipantId, RangeSubject, VerifiedFinalization,
 };
 
 use super::batch::BatchArguments;
@@ -71,6 +71,14 @@ enum Subject {
     },
     /// Prove that a batch expired without executing (protocol version 5)
     Expiry(BatchArguments),
+    /// Prove a hold's result with all receipts of a feed from the hold to its deadline, which it awaits
+    Hold {
+        /// The cursor of the receipt with the outcome `held`
+        cursor: Cursor,
+        /// The owner of its payer or payee [default: the configured participant]
+        #[arg(long, value_parser = parse_signer)]
+        participant: Option<ParticipantId>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -205,6 +213,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ensure!(is_expired, "batch {} has executed", key.id);
             return write_range(proof);
         }
+        Subject::Hold {
+            cursor,
+            participant,
+        } => {
+            let owner = participant.map_or_else(|| connection.get_signer(), Ok)?;
+            let client = connection.build_client()?;
+            return write_range(download_hold_proof(&client, owner, cursor).await?);
+        }
     };
     ensure!(
         (1..=MAX_BUNDLE_CLAIMS).contains(&claims.len()),
@@ -217,6 +233,22 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         &proof.file,
         proof.contents.finalization(),
     )
+}
+
+async fn download_hold_proof(
+    client: &Client,
+    owner: ParticipantId,
+    cursor: Cursor,
+) -> Result<CheckedRange> {
+    let (subject, start) = (RangeSubject::Feed(owner), RangeStart::Cursor(cursor));
+    let first_block = RangeEnd::Height(cursor.height);
+    let proof = client.get_range_proof(subject, start, first_block).await?;
+    let deadline_ms = (proof.contents.receipts().first())
+        .filter(|own| own.cursor == cursor && own.receipt.outcome == Outcome::Held)
+        .and_then(|own| own.receipt.transfer()?.options.deadline_ms)
+        .with_context(|| format!("{subject} has no hold at cursor {cursor}"))?;
+    let end = RangeEnd::TimeMs(deadline_ms + 1);
+    Ok(client.get_range_proof(subject, start, end).await?)
 }
 
 fn write_proof(path: &Path, file: &[u8], finalization: &VerifiedFinalization) -> Result<()> {

@@ -10,6 +10,7 @@ mod credentials;
 mod data_directory;
 mod disk_loss;
 mod find;
+mod holds;
 mod host_faults;
 mod keys;
 mod leaders;

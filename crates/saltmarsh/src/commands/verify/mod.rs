@@ -130,7 +130,7 @@ impl Arguments {
                 .with_context(describe_failure)?;
             let report = EvidenceReport::new(&evidence, signer);
             self.output.print_result(&report, || report.print_text())?;
-            return Ok(self.requirements.check_receipts(&[], |_| false)?.is_none());
+            return Ok(self.requirements.check_receipts(&[], None)?.is_none());
         }
         let (report, header, range) = if FileKind::detect(&contents) == Some(FileKind::RangeProof) {
             let result = anchor.verify_range(&decode_contents(path, contents)?);
@@ -152,11 +152,8 @@ impl Arguments {
         let is_retired =
             header.is_epoch_boundary() || anchor.get_validator_set(header.epoch.next()).is_ok();
         let parameters = anchor.get_validator_set(header.epoch)?.parameters();
-        let is_expired =
-            |key: &_| range.is_some_and(|range| range.is_batch_expired(key, parameters));
-        let violation = self
-            .requirements
-            .check_receipts(&report.receipts, is_expired)?;
+        let range = range.as_ref().map(|range| (range, parameters));
+        let violation = self.requirements.check_receipts(&report.receipts, range)?;
         let verdict = Verdict::new(report, violation, is_retired && self.pin.is_none());
         self.output
             .print_result(&verdict, || print_proof(&verdict))?;

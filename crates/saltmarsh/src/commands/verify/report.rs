@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use saltmarsh_api::report::{BalanceReport, ProofReport, RangeReport, ReceiptReport};
-use saltmarsh_types::{Digest, Epoch, Evidence, Validator, ValidatorId, View};
+use saltmarsh_types::{Digest, Epoch, Evidence, Outcome, Validator, ValidatorId, View};
 use serde::Serialize;
 
 use super::requirements::get_payment;
@@ -43,13 +43,18 @@ pub fn print_proof(verdict: &Verdict) -> Result<()> {
     if let Some(requirement) = &verdict.unmet_requirement {
         print_line!("NOT ACCEPTED: {requirement}.")?;
     }
-    match report.rejected_count {
+    let is_held = |receipt: &&ReceiptReport| receipt.outcome == Outcome::Held;
+    let held_count = report.receipts.iter().filter(is_held).count();
+    match report.rejected_count - held_count {
         0 if verdict.payment_count == 0 => print_line!("The proof is valid. It shows no payment.")?,
         0 => print_line!("The proof is valid.")?,
         count => print_line!(
             "The proof is valid, but it shows that {count} of {} transfers or operations were REJECTED.",
             report.receipts.len()
         )?,
+    }
+    if held_count > 0 {
+        print_line!("{held_count} of its receipts only opened a hold, which is no payment.")?;
     }
     if let Some(warning) = &verdict.warning {
         print_line!("WARNING: {warning}.")?;
@@ -117,6 +122,9 @@ fn print_range(range: &RangeReport) -> Result<()> {
             print_field(name, format!("{balance} minor units"))?;
         }
     }
+    for hold in &range.holds {
+        print_field(&format!("hold {}", hold.hold_cursor), hold.result)?;
+    }
     Ok(())
 }
 
@@ -141,8 +149,13 @@ fn print_receipt(report: &ReceiptReport) -> Result<()> {
     } else {
         ""
     };
+    let decision = match (report.hold_cursor, report.rejection_reason) {
+        (Some(cursor), Some(reason)) => format!("rejection {reason} of hold {cursor}: "),
+        (Some(cursor), None) => format!("acceptance of hold {cursor}: "),
+        (None, _) => String::new(),
+    };
     print_line!(
-        "  {}{remark}\n    {description}\n    index {} of batch {} signed by {}",
+        "  {}{remark}\n    {decision}{description}\n    index {} of batch {} signed by {}",
         format_outcome(report.outcome),
         report.index,
         report.batch_id,

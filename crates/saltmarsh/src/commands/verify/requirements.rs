@@ -2,7 +2,10 @@
 
 use anyhow::Result;
 use saltmarsh_api::report::ReceiptReport;
-use saltmarsh_types::{AccountId, BatchKey, Reference, Transfer};
+use saltmarsh_types::{
+    AccountId, BatchKey, Cursor, HoldResult, Outcome, Parameters, Reference, Transfer,
+    VerifiedRange,
+};
 
 use crate::commands::proof::parse_batch_key;
 use crate::commands::transfer::parse_reference_argument;
@@ -36,6 +39,9 @@ pub struct Requirements {
     /// The file is a range proof which shows that this batch expired without executing. Implies --allow-rejected
     #[arg(long, value_parser = parse_batch_key, value_name = "PARTICIPANT:BATCH_ID")]
     expect_expired: Option<BatchKey>,
+    /// The file is a range proof which shows that this hold expired unpaid. Implies --allow-rejected
+    #[arg(long, value_name = "CURSOR")]
+    expect_expired_hold: Option<Cursor>,
     #[command(flatten)]
     message: MessageArguments,
 }
@@ -47,12 +53,23 @@ pub fn get_payment(receipt: &ReceiptReport) -> Option<Transfer> {
 }
 
 impl Requirements {
-    /// Returns the requirement that a file with `receipts` violates. `is_expired` tells whether it proves an expiry.
+    /// Returns the requirement that a file with `receipts` violates. Only a range proof has `range`.
     pub fn check_receipts(
         &self,
         receipts: &[ReceiptReport],
-        is_expired: impl FnOnce(&BatchKey) -> bool,
+        range: Option<(&VerifiedRange, &Parameters)>,
     ) -> Result<Option<String>> {
+        let get_result = |cursor| range?.0.list_hold_results().remove(&cursor);
+        if let Some(cursor) = self.expect_expired_hold
+            && get_result(cursor) != Some(HoldResult::Expired)
+        {
+            return Ok(Some(format!(
+                "the file does not prove that hold {cursor} expired"
+            )));
+        }
+        let is_expired = |key: &_| {
+            range.is_some_and(|(range, parameters)| range.is_batch_expired(key, parameters))
+        };
         if let Some(key) = self.expect_expired.filter(|key| !is_expired(key)) {
             return Ok(Some(format!(
                 "the file does not prove that batch {} expired",
@@ -92,10 +109,15 @@ impl Requirements {
         .flatten()
         .collect();
         if expected_values.is_empty() {
-            let has_rejection = receipts.iter().any(|receipt| !receipt.outcome.is_settled());
-            return (has_rejection && !self.allow_rejected && self.expect_expired.is_none()).then(
-                || "a transfer or operation was REJECTED, and --allow-rejected is not set".into(),
-            );
+            let expects_expiry =
+                self.expect_expired.is_some() || self.expect_expired_hold.is_some();
+            let mut outcomes = receipts.iter().map(|receipt| receipt.outcome);
+            let subject = match outcomes.find(|outcome| !outcome.is_settled())? {
+                _ if self.allow_rejected || expects_expiry => return None,
+                Outcome::Held => "a receipt is of a hold, which is no payment",
+                _ => "a transfer or operation was REJECTED",
+            };
+            return Some(format!("{subject}, and --allow-rejected is not set"));
         }
         let is_expected = |transfer: Transfer| {
             self.expect_payer
