@@ -1,17 +1,29 @@
 //! Batches, payloads and validator changes: decoding, admission and execution.
 
+use std::sync::{Arc, LazyLock};
+
 use bytes::Bytes;
-use saltmarsh_ledger::{Mempool, MempoolLimits};
-use saltmarsh_types::testing::{build_batch_id, build_transfer};
+use saltmarsh_ledger::{Ledger, Mempool, MempoolLimits};
+use saltmarsh_types::testing::{
+    TestConfig, TestNetwork, build_batch_id, build_hold, build_transfer,
+};
 use saltmarsh_types::{
-    AccountId, Batch, Encode, Operation, ParticipantId, ValidatorChange, View, decode_payload,
-    encode_payload,
+    AccountId, Batch, BatchContent, Cursor, Encode, Height, Operation, ParticipantId,
+    ProtocolVersion, Resolution, ValidatorChange, View, decode_payload, encode_payload,
 };
 
-use crate::{SAMPLE, build_ledger, decode_canonical, get_timestamp_ms};
+use crate::{SAMPLE, decode_canonical, get_timestamp_ms};
 
 /// Signing is slow, so only this many batches of an input are executed.
 const MAX_SIGNED_BATCHES: usize = 2;
+
+/// The sample's network has an earlier protocol version, which refuses holds and transfer options.
+static LATEST_NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
+    TestNetwork::new(&TestConfig {
+        protocol_version: ProtocolVersion::LATEST,
+        ..TestConfig::default()
+    })
+});
 
 pub fn check_input(input: &[u8]) {
     decode_canonical::<Batch>(input);
@@ -20,10 +32,17 @@ pub fn check_input(input: &[u8]) {
         return;
     };
     assert_eq!(encode_payload(&batches), input);
+    for network in [&SAMPLE.network, &LATEST_NETWORK] {
+        execute_batches(network, &batches);
+    }
+}
+
+fn execute_batches(network: &TestNetwork, batches: &[Batch]) {
+    let build_ledger = || Ledger::from_genesis(Arc::new(network.genesis.clone()));
     let ledger = build_ledger();
     let mempool = Mempool::new(ledger.get_reader(), MempoolLimits::default());
-    for batch in batches.into_iter().take(MAX_SIGNED_BATCHES) {
-        let _ = mempool.submit_batch(&sign_batch(batch), get_timestamp_ms());
+    for batch in batches.iter().take(MAX_SIGNED_BATCHES) {
+        let _ = mempool.submit_batch(&sign_batch(network, batch), get_timestamp_ms());
     }
     let block = ledger.build_block(
         &ledger.get_finalized_digest(),
@@ -38,16 +57,14 @@ pub fn check_input(input: &[u8]) {
 }
 
 /// Replaces the signature, so that mutated content reaches execution.
-fn sign_batch(batch: Batch) -> Batch {
+fn sign_batch(network: &TestNetwork, batch: &Batch) -> Batch {
     let key = batch.key();
     if key.participant != ParticipantId::AUTHORITY
-        && key.participant.0 as usize >= SAMPLE.network.participant_keys.len()
+        && key.participant.0 as usize >= network.participant_keys.len()
     {
-        return batch;
+        return batch.clone();
     }
-    let signed = SAMPLE
-        .network
-        .sign_batch(key.participant, key.id, batch.content());
+    let signed = network.sign_batch(key.participant, key.id, batch.content());
     assert_eq!(
         signed.digest(),
         batch.digest(),
@@ -94,6 +111,17 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         .map(|operation| network.sign_operation(ParticipantId::AUTHORITY, id, operation))
         .into_iter()
         .chain([network.sign_transfers(ParticipantId::AUTHORITY, id, transfers)]);
+    // The first block opens two holds, and accepts and rejects them.
+    let hold = build_hold(0, 10, 5, get_timestamp_ms());
+    let resolutions = [(0, None), (1, "AC04".parse().ok())].map(|(index, reason)| {
+        let height = Height(1);
+        Resolution::new(Cursor { height, index }, hold.clone(), reason)
+    });
+    let resolutions = BatchContent::Resolutions(resolutions.into_iter().collect());
+    let holds = encode_payload(&[
+        network.sign_transfers(ParticipantId(0), id, vec![hold; 2]),
+        network.sign_batch(ParticipantId(1), id, &resolutions),
+    ]);
     let payloads = SAMPLE
         .chain
         .blocks
@@ -102,6 +130,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     batches
         .map(|batch| batch.to_bytes())
         .chain(payloads)
+        .chain([holds.to_vec()])
         .chain([include_bytes!("../../test-vectors/authority/signed/approved.batch").to_vec()])
         .collect()
 }

@@ -3,14 +3,14 @@
 use std::sync::LazyLock;
 
 use saltmarsh_types::testing::{
-    TestChain, TestConfig, TestNetwork, build_batch_id, build_restart_record, build_transfer,
-    certify_restart, sign_vote,
+    TestChain, TestConfig, TestNetwork, build_batch_id, build_hold, build_restart_record,
+    build_transfer, certify_restart, sign_vote,
 };
 use saltmarsh_types::{
-    AccountId, Claims, Cursor, Digest, Encode, EntryClaims, Epoch, Evidence, EvidenceFile,
-    ExecutedBlock, Outcome, ParticipantId, Proof, ProtocolVersion, RangePage, RangeProof,
-    RangeSubject, RestartHistory, RestartRecord, TransitionChain, TrustAnchor, ValidatorIndex,
-    VerifiedProof, View, Vote, list_receipts,
+    AccountId, BatchContent, Claims, Cursor, Digest, Encode, EntryClaims, Epoch, Evidence,
+    EvidenceFile, ExecutedBlock, Outcome, ParticipantId, Proof, ProtocolVersion, RangePage,
+    RangeProof, RangeSubject, Resolution, RestartHistory, RestartRecord, TransitionChain,
+    TrustAnchor, ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
 };
 
 use crate::{GENESIS, SAMPLE, decode_canonical};
@@ -139,6 +139,23 @@ fn build_range_seed(subject: RangeSubject, receipt_count: u16) -> Vec<u8> {
     .to_bytes()
 }
 
+/// Returns a stored block with a hold and its rejection, and a proof of both.
+fn build_hold_seeds() -> [Vec<u8>; 2] {
+    let (hold, id) = (build_hold(0, 10, 5, 0), build_batch_id(0, 0));
+    let rejection = Resolution::new(Cursor::default(), hold.clone(), "AC04".parse().ok());
+    let batches = [
+        BatchContent::Transfers(vec![hold]),
+        BatchContent::Resolutions([rejection].into_iter().collect()),
+    ]
+    .map(|content| SAMPLE.network.sign_batch(ParticipantId(0), id, &content));
+    let mut chain = RANGE_CHAIN.fork_at(0);
+    let block = chain.append_block(batches.into(), vec![Outcome::Held, Outcome::HoldRejected]);
+    [
+        block.to_bytes(),
+        chain.prove_receipts(1, &[(1, 0), (1, 1)]).to_bytes(),
+    ]
+}
+
 pub fn build_seeds() -> Vec<Vec<u8>> {
     let chain = &SAMPLE.chain;
     let proofs = [
@@ -179,6 +196,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             build_range_seed(RangeSubject::Feed(ParticipantId(0)), 1),
             build_range_seed(RangeSubject::Account(AccountId(0)), 8),
         ])
+        .chain(build_hold_seeds())
         .chain(histories.iter().map(Encode::to_bytes))
         .collect()
 }

@@ -4,6 +4,7 @@
 
 #[path = "../tests/ledger/hash_scheme.rs"]
 mod hash_scheme;
+mod holds;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -166,5 +167,8 @@ fn main() {
             };
             run_chain(scheme, account_count, batch_size, block_count, guards);
         }
+    }
+    if "holds".contains(&filter) {
+        holds::run_holds();
     }
 }

@@ -155,6 +155,8 @@ pub enum Response {
     },
     /// The validators that signed conflicting votes.
     Evidence(Vec<u32>),
+    /// Replaces `Account` if the response has a `held_amount`.
+    AccountWithHolds(AccountState, u64),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

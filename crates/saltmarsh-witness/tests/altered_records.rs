@@ -470,6 +470,7 @@ fn reports_a_proposed_transfer_that_settles_twice_since_version_4() {
                     },
                     digest: [0; 32],
                     transfers: vec![Transfer {
+                        decision: None,
                         payer: ISSUANCE_ACCOUNT,
                         payee: 0,
                         amount: 0,

@@ -10,7 +10,7 @@ use rand::Rng;
 use saltmarsh_crypto::{SecretKey, Signature};
 use saltmarsh_types::{
     AccountId, AccountRange, Batch, BatchContent, BatchId, BatchKey, MAX_TRANSFERS, NetworkId,
-    ParticipantId, Reference, Transfer,
+    ParticipantId, Reference, Transfer, TransferOptions,
 };
 
 pub use distribution::{ClampedLogNormal, ZipfIndex, list_arrivals};
@@ -25,6 +25,8 @@ use crate::workload::Workload;
 const SCATTER_PRIME: u64 = 2_654_435_761;
 /// The last bytes of a batch ID are its sequence number.
 const SEQUENCE_BYTES: usize = 6;
+const HOLD_TIMEOUT_MS: u64 = 2000;
+const MAX_BATCH_HOLDS: usize = 1000;
 /// The participant that colludes with `oversized_block`.
 pub const PADDING_SIGNER: ParticipantId = ParticipantId(0);
 
@@ -170,12 +172,27 @@ impl Traffic {
             Some(signers) => signers.sample(plan.ingress, &mut generator),
             None => self.payer_range_indexes.sample(&mut generator),
         };
-        self.sample_batch(
+        let mut batch = self.sample_batch(
             BatchId::new(timestamp_ms, id_bytes),
             signer_index,
             plan.transfer_count,
             &mut generator,
-        )
+        );
+        let hold_ratio = self.workload.traffic.hold_ratio;
+        if hold_ratio > 0.0 {
+            // More holds could exceed the size limit of a batch.
+            for transfer in batch.transfers.iter_mut().take(MAX_BATCH_HOLDS) {
+                if transfer.reference.is_some() && generator.random_bool(hold_ratio) {
+                    let options = TransferOptions {
+                        deadline_ms: Some(timestamp_ms + HOLD_TIMEOUT_MS),
+                        is_hold: true,
+                        ..TransferOptions::NONE
+                    };
+                    transfer.options = options.into();
+                }
+            }
+        }
+        batch
     }
 
     pub fn get_signer(&self, plan: &BatchPlan) -> ParticipantId {

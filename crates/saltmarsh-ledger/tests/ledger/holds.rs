@@ -395,7 +395,7 @@ fn forks_replays_and_snapshots_match_the_model() {
             }
             for (account, &balance) in (0..).map(AccountId).zip(model.balances()) {
                 let state = replica.get_reader().get_account(account).unwrap();
-                let held_amount = model.compute_held_amount(account);
+                let held_amount = model.get_held_amount(account);
                 assert_eq!((state.balance, state.held_amount), (balance, held_amount));
                 assert!(held_amount <= balance);
             }

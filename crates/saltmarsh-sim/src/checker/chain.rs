@@ -216,6 +216,14 @@ impl ChainModel {
             "P6: batch {} executes at height {height} with age {age_ms} ms",
             key.id
         );
+        let max_deadline_ms = Some(key.id.timestamp_ms() + fields.parameters.batch_ttl_ms);
+        let mut holds = batch.transfers().iter().filter(|item| item.options.is_hold);
+        assert!(
+            !batch.content().decisions().is_empty()
+                || holds.all(|hold| hold.options.deadline_ms <= max_deadline_ms),
+            "P6: batch {} executes at height {height} with a hold that outlasts it",
+            key.id
+        );
         let public_key = match key.participant {
             ParticipantId::GOVERNANCE => return,
             ParticipantId::AUTHORITY => &fields.authority.keys()[0],

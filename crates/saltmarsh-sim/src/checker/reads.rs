@@ -101,7 +101,7 @@ impl Checker {
             );
             let actual = state.get_account(account).map(|value| value.held_amount);
             assert!(
-                actual == Some(expected.compute_held_amount(account)),
+                actual == Some(expected.get_held_amount(account)),
                 "P6: node {node} has the held amount {actual:?} for account {account} at height {height}"
             );
         }

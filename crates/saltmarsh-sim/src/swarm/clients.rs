@@ -48,6 +48,12 @@ impl Run {
                     .record_event_if(is_answered, submission);
             }
             run.submitted_batches.push(batch);
+            if run.plan.has_holds {
+                let batch = run.build_hold_batch();
+                let node = run.random.random_range(run.cluster.list_nodes());
+                run.cluster.submit_batch(node, &batch);
+                run.submitted_batches.push(batch);
+            }
             run.schedule_next_submission();
         });
     }

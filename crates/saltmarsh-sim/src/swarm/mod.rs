@@ -3,6 +3,7 @@
 mod clients;
 mod disk_faults;
 mod faults;
+mod holds;
 mod liveness;
 mod network_faults;
 mod plan;
@@ -44,6 +45,9 @@ pub struct RunOptions {
     /// Start with this protocol version, or upgrade from 4 to 5 [default: start with 1 or 3, and upgrade to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..=ProtocolVersion::LATEST.0.into()))]
     pub protocol_version: Option<u16>,
+    /// Also open and resolve holds, which need protocol version 5
+    #[arg(long = "holds", requires = "protocol_version")]
+    pub has_holds: bool,
     /// Print every event
     #[arg(long = "trace")]
     pub is_trace_enabled: bool,

@@ -48,6 +48,7 @@ pub(super) struct Plan {
     pub has_unlimited_disk_loss: bool,
     /// The version that a protocol change proposes.
     pub protocol_version: ProtocolVersion,
+    pub has_holds: bool,
 }
 
 impl Plan {
@@ -99,6 +100,7 @@ impl Plan {
             twin_nodes,
             behaviors,
             has_unlimited_disk_loss: random.random_ratio(1, 16) || options.has_unlimited_disk_loss,
+            has_holds: options.has_holds,
             protocol_version: options
                 .protocol_version
                 .map_or(ProtocolVersion::V4, ProtocolVersion),

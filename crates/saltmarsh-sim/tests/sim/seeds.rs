@@ -50,8 +50,24 @@ fn promises_hold_in_protocol_version_5_and_each_of_its_outcomes_occurs() {
         ..RunOptions::default()
     };
     run_campaign(7000..7250, options);
-    let reports = Vec::from_iter((7250..7300).map(|seed| run_seed(seed, &options)));
-    for &outcome in &Outcome::ALL[Outcome::DeadlinePassed as usize..Outcome::Held as usize] {
+    let outcomes = Outcome::DeadlinePassed as usize..Outcome::Held as usize;
+    assert_outcomes_occur(7250..7300, options, &Outcome::ALL[outcomes]);
+}
+
+#[test]
+fn promises_hold_with_holds_and_each_of_their_outcomes_occurs() {
+    let options = RunOptions {
+        protocol_version: Some(5),
+        has_holds: true,
+        ..RunOptions::default()
+    };
+    run_campaign(8000..8080, options);
+    assert_outcomes_occur(8080..8100, options, &Outcome::ALL[Outcome::Held as usize..]);
+}
+
+fn assert_outcomes_occur(seeds: Range<u64>, options: RunOptions, outcomes: &[Outcome]) {
+    let reports = Vec::from_iter(seeds.map(|seed| run_seed(seed, &options)));
+    for &outcome in outcomes {
         let mut counts = reports
             .iter()
             .map(|report| report.coverage.get_outcome_count(outcome));

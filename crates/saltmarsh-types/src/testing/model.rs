@@ -23,6 +23,9 @@ pub struct LedgerModel {
     parent_suspensions: BTreeMap<ParticipantId, Height>,
     /// The open holds.
     holds: BTreeMap<Cursor, Transfer>,
+    /// The sum of `holds` by payer, and their number by signer.
+    held_amounts: BTreeMap<AccountId, u64>,
+    hold_counts: BTreeMap<ParticipantId, usize>,
     /// The number of receipts that the current block has so far.
     receipt_count: usize,
     height: Height,
@@ -48,6 +51,8 @@ impl LedgerModel {
             suspensions: BTreeMap::new(),
             parent_suspensions: BTreeMap::new(),
             holds: BTreeMap::new(),
+            held_amounts: BTreeMap::new(),
+            hold_counts: BTreeMap::new(),
             receipt_count: 0,
             height: Height(0),
             timestamp_ms: genesis.fields().timestamp_ms,
@@ -60,8 +65,25 @@ impl LedgerModel {
         (self.height, self.timestamp_ms, self.version) = (height, timestamp_ms, version);
         self.parent_suspensions.clone_from(&self.suspensions);
         self.receipt_count = 0;
-        self.holds
-            .retain(|_, hold| hold.options.deadline_ms >= Some(timestamp_ms));
+        let holds = self.holds.iter();
+        let expired = holds.filter(|(_, hold)| hold.options.deadline_ms < Some(timestamp_ms));
+        for cursor in Vec::from_iter(expired.map(|(&cursor, _)| cursor)) {
+            self.remove_hold(cursor);
+        }
+    }
+
+    fn insert_hold(&mut self, cursor: Cursor, hold: &Transfer) {
+        let owner = self.owners[hold.payer.0 as usize];
+        *self.held_amounts.entry(hold.payer).or_default() += hold.amount;
+        *self.hold_counts.entry(owner).or_default() += 1;
+        self.holds.insert(cursor, hold.clone());
+    }
+
+    fn remove_hold(&mut self, cursor: Cursor) {
+        let hold = self.holds.remove(&cursor).expect("the hold is open");
+        let owner = self.owners[hold.payer.0 as usize];
+        *self.held_amounts.entry(hold.payer).or_default() -= hold.amount;
+        *self.hold_counts.entry(owner).or_default() -= 1;
     }
 
     /// The open holds.
@@ -69,9 +91,8 @@ impl LedgerModel {
         &self.holds
     }
 
-    pub fn compute_held_amount(&self, account: AccountId) -> u64 {
-        let holds = self.holds.values().filter(|hold| hold.payer == account);
-        holds.map(|hold| hold.amount).sum()
+    pub fn get_held_amount(&self, account: AccountId) -> u64 {
+        self.held_amounts.get(&account).copied().unwrap_or(0)
     }
 
     pub fn get_owner(&self, account: AccountId) -> Option<ParticipantId> {
@@ -137,8 +158,7 @@ impl LedgerModel {
         }
     }
 
-    /// Reserves the amount if the same transfer would settle, or fail only at the payee's balance. The
-    /// model has no limit of open holds.
+    /// Reserves the amount if the same transfer would settle, or fail only at the payee's balance.
     fn execute_hold(&mut self, signer: ParticipantId, hold: &Transfer, index: usize) -> Outcome {
         match self.execute_transfer(signer, hold) {
             Outcome::Settled if hold.payer != hold.payee => {
@@ -148,8 +168,11 @@ impl LedgerModel {
             Outcome::Settled | Outcome::Overflow => {}
             rejection => return rejection,
         }
+        if self.hold_counts.get(&signer).copied().unwrap_or(0) >= 262_144 - self.holds.len() {
+            return Outcome::Overflow;
+        }
         let (height, index) = (self.height, index as u16);
-        self.holds.insert(Cursor { height, index }, hold.clone());
+        self.insert_hold(Cursor { height, index }, hold);
         Outcome::Held
     }
 
@@ -162,7 +185,7 @@ impl LedgerModel {
         if self.holds.get(&cursor) != Some(hold) {
             return Outcome::HoldNotOpen;
         }
-        self.holds.remove(&cursor);
+        self.remove_hold(cursor);
         let owner = self.owners[hold.payer.0 as usize];
         let outcome = match resolution.decision.rejection_reason {
             Some(_) => return Outcome::HoldRejected,
@@ -170,7 +193,7 @@ impl LedgerModel {
             None => self.execute_transfer(owner, hold),
         };
         if !outcome.is_settled() {
-            self.holds.insert(cursor, hold.clone());
+            self.insert_hold(cursor, hold);
         }
         outcome
     }
@@ -321,8 +344,7 @@ impl LedgerModel {
                 return outcome;
             }
         }
-        if debited
-            .is_some_and(|index| self.balances[index] - self.compute_held_amount(payer) < amount)
+        if debited.is_some_and(|index| self.balances[index] - self.get_held_amount(payer) < amount)
         {
             return Outcome::InsufficientFunds;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::queries::get_statement_heights;
+use super::queries::{ExpectedAccount, get_statement_heights};
 use super::replay::Ledger;
 use super::report::{Promise, Report};
 use crate::event::{
@@ -180,7 +180,7 @@ impl AnswerChecker<'_> {
         }
     }
 
-    fn get_expected_account(&self, height: u64, account: u32) -> Option<(u32, u64)> {
+    fn get_expected_account(&self, height: u64, account: u32) -> Option<ExpectedAccount> {
         self.ledger
             .queries
             .accounts
@@ -189,12 +189,18 @@ impl AnswerChecker<'_> {
             .flatten()
     }
 
-    fn check_account(&mut self, promise: Promise, state: &AccountState) {
+    /// A proof has no `held_amount`.
+    fn check_account(&mut self, promise: Promise, state: &AccountState, held_amount: Option<u64>) {
         let expected = self.get_expected_account(state.height, state.account);
         self.check_condition(
             promise,
-            expected == Some((state.owner, state.balance)),
-            format_args!("{state:?} differs from the model's owner and balance {expected:?}"),
+            expected.is_some_and(|(owner, balance, expected_amount)| {
+                (state.owner, state.balance) == (owner, balance)
+                    && held_amount.is_none_or(|amount| amount == expected_amount)
+            }),
+            format_args!(
+                "{state:?} with the held amount {held_amount:?} differs from the model's owner, balance and held amount {expected:?}"
+            ),
         );
     }
 
@@ -226,7 +232,10 @@ impl AnswerChecker<'_> {
             Response::Status { digest, .. } => {
                 self.check_digests(&[(exchange.finalized_height.unwrap_or(0), *digest)])
             }
-            Response::Account(state) => self.check_account(Promise::MonotonicReads, state),
+            Response::Account(state) => self.check_account(Promise::MonotonicReads, state, Some(0)),
+            Response::AccountWithHolds(state, held_amount) => {
+                self.check_account(Promise::MonotonicReads, state, Some(*held_amount))
+            }
             Response::Supply(supply) => {
                 let height = exchange.finalized_height.unwrap_or(0);
                 let expected = self.ledger.supplies.get(height as usize);
@@ -401,7 +410,7 @@ impl AnswerChecker<'_> {
     fn check_proof(&mut self, proof: &ProofSummary) {
         self.check_digests(&proof.blocks);
         for state in &proof.accounts {
-            self.check_account(Promise::Execution, state);
+            self.check_account(Promise::Execution, state, None);
         }
         let has_ancestor = proof.blocks.first() != proof.blocks.last();
         let extra_bytes = match self.exchange.request {

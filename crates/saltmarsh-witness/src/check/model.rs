@@ -5,15 +5,17 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use crate::event::{FeedEntry, FeedFilter};
 use crate::format::batch::{
     ACCEPTANCE_REQUIRED, AUTHORITY_PARTICIPANT, Batch, DEADLINE_PASSED, DUPLICATE_REFERENCE,
-    GUARD_MISMATCH, GUARD_REQUIRED, Guard, INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, LINKED_FAILED,
-    NOT_AUTHORIZED, OVERFLOW, Outcome, PAYEE_BLOCKED, PAYEE_CLOSED, PAYER_BLOCKED, PAYER_NOT_OWNED,
-    SETTLED, STALE_GUARD, Transfer, UNKNOWN_ACCOUNT,
+    Decision, GUARD_MISMATCH, GUARD_REQUIRED, Guard, HELD, HOLD_NOT_OPEN, HOLD_REJECTED,
+    INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, LINKED_FAILED, NOT_AUTHORIZED, OVERFLOW, Outcome,
+    PAYEE_BLOCKED, PAYEE_CLOSED, PAYER_BLOCKED, PAYER_NOT_OWNED, SETTLED, STALE_GUARD, Transfer,
+    UNKNOWN_ACCOUNT,
 };
 use crate::format::operation::AccountStatus;
 use crate::format::validators::Genesis;
 
 const GUARD_WINDOW_BLOCKS: u64 = 64;
 const GUARD_WINDOW_REFERENCES: usize = 1 << 20;
+const MAX_OPEN_HOLDS: usize = 262_144;
 
 /// The blocks whose log entries the ledger can check.
 #[derive(Default)]
@@ -92,6 +94,12 @@ pub struct Accounts {
     balances: Vec<u64>,
     statuses: HashMap<u32, AccountStatus>,
     frozen_accounts: HashSet<u32>,
+    /// The open holds by their cursor.
+    holds: HashMap<(u64, u16), Transfer>,
+    /// Indexed by account.
+    held_amounts: Vec<u64>,
+    /// By signer.
+    hold_counts: HashMap<u32, usize>,
 }
 
 /// What the outcome of a transfer depends on, apart from the accounts.
@@ -113,6 +121,9 @@ impl Accounts {
             balances,
             statuses: HashMap::new(),
             frozen_accounts: HashSet::new(),
+            holds: HashMap::new(),
+            held_amounts: vec![0; genesis.list_accounts().count()],
+            hold_counts: HashMap::new(),
         }
     }
 
@@ -122,6 +133,10 @@ impl Accounts {
 
     pub fn get_balance(&self, account: u32) -> Option<u64> {
         self.balances.get(account as usize).copied()
+    }
+
+    pub fn get_held_amount(&self, account: u32) -> u64 {
+        self.held_amounts[account as usize]
     }
 
     pub fn compute_supply(&self) -> u128 {
@@ -147,6 +162,78 @@ impl Accounts {
             (_, false) => self.frozen_accounts.remove(&account),
         };
         SETTLED
+    }
+
+    /// Starts a block with `timestamp_ms`.
+    pub fn expire_holds(&mut self, timestamp_ms: u64) {
+        let holds = self.holds.iter();
+        let expired = holds.filter(|(_, hold)| hold.options.deadline_ms < Some(timestamp_ms));
+        for cursor in Vec::from_iter(expired.map(|(&cursor, _)| cursor)) {
+            self.close_hold(cursor);
+        }
+    }
+
+    fn close_hold(&mut self, cursor: (u64, u16)) {
+        let hold = self.holds.remove(&cursor).expect("the hold is open");
+        self.held_amounts[hold.payer as usize] -= hold.amount;
+        *self
+            .hold_counts
+            .entry(self.owners[hold.payer as usize])
+            .or_default() -= 1;
+    }
+
+    /// `hold` has passed the guard rules.
+    pub fn execute_hold(
+        &mut self,
+        context: &TransferContext,
+        cursor: (u64, u16),
+        hold: &Transfer,
+    ) -> Outcome {
+        let outcome = self.execute_transfer(context, hold);
+        if outcome != HELD {
+            return outcome;
+        }
+        let own_count = self.hold_counts.entry(context.signer).or_default();
+        if *own_count >= MAX_OPEN_HOLDS - self.holds.len() {
+            return OVERFLOW;
+        }
+        *own_count += 1;
+        self.held_amounts[hold.payer as usize] += hold.amount;
+        self.holds.insert(cursor, *hold);
+        HELD
+    }
+
+    /// The signer of `resolution`, which has `decision`, is not suspended.
+    pub fn execute_resolution(
+        &mut self,
+        context: &TransferContext,
+        resolution: Transfer,
+        decision: Decision,
+    ) -> Outcome {
+        let hold = Transfer {
+            decision: None,
+            ..resolution
+        };
+        let (payer, payee) = (hold.payer as usize, hold.payee as usize);
+        let outcome = match decision.rejection_reason {
+            _ if self.get_owner(hold.payee) != Some(context.signer) => return NOT_AUTHORIZED,
+            _ if self.holds.get(&decision.hold_cursor) != Some(&hold) => return HOLD_NOT_OPEN,
+            Some(_) => HOLD_REJECTED,
+            None if (context.is_owner_blocked)(self.owners[payer]) => return PAYER_BLOCKED,
+            None if let Some(rejection) = self.find_restriction(context, &hold) => {
+                return rejection;
+            }
+            None if payer != payee && self.balances[payee] > u64::MAX - hold.amount => {
+                return OVERFLOW;
+            }
+            None => {
+                self.balances[payer] -= hold.amount;
+                self.balances[payee] += hold.amount;
+                SETTLED
+            }
+        };
+        self.close_hold(decision.hold_cursor);
+        outcome
     }
 
     /// Executes a linked group, or a single transfer. Each of `outcomes` is an earlier rejection, or
@@ -181,12 +268,8 @@ impl Accounts {
         }
     }
 
-    fn find_restriction(
-        &self,
-        context: &TransferContext,
-        payer: u32,
-        payee: u32,
-    ) -> Option<Outcome> {
+    fn find_restriction(&self, context: &TransferContext, transfer: &Transfer) -> Option<Outcome> {
+        let Transfer { payer, payee, .. } = *transfer;
         let owner = self.get_owner(payee)?;
         let status = self.statuses.get(&payee).copied().unwrap_or_default();
         match status {
@@ -196,7 +279,9 @@ impl Accounts {
                 Some(PAYEE_BLOCKED)
             }
             AccountStatus::Closed => Some(PAYEE_CLOSED),
-            AccountStatus::AcceptanceRequired if owner != context.signer => {
+            AccountStatus::AcceptanceRequired
+                if owner != context.signer && !transfer.options.is_hold =>
+            {
                 Some(ACCEPTANCE_REQUIRED)
             }
             _ => None,
@@ -228,7 +313,12 @@ impl Accounts {
                 self.set_balance(payee, balance.checked_add(amount), OVERFLOW)
             }
             (Some(balance), _) if is_authority && payee == ISSUANCE_ACCOUNT => {
-                self.set_balance(payer, balance.checked_sub(amount), INSUFFICIENT_FUNDS)
+                let is_covered = |&rest: &u64| rest >= self.get_held_amount(payer);
+                self.set_balance(
+                    payer,
+                    balance.checked_sub(amount).filter(is_covered),
+                    INSUFFICIENT_FUNDS,
+                )
             }
             _ if payer == ISSUANCE_ACCOUNT => PAYER_NOT_OWNED,
             (None, _) => UNKNOWN_ACCOUNT,
@@ -236,8 +326,11 @@ impl Accounts {
             _ if payee == ISSUANCE_ACCOUNT => NOT_AUTHORIZED,
             (_, None) => UNKNOWN_ACCOUNT,
             _ if is_late => DEADLINE_PASSED,
-            _ if let Some(rejection) = self.find_restriction(context, payer, payee) => rejection,
-            (Some(payer_balance), _) if amount > payer_balance => INSUFFICIENT_FUNDS,
+            _ if let Some(rejection) = self.find_restriction(context, transfer) => rejection,
+            (Some(payer_balance), _) if amount > payer_balance - self.get_held_amount(payer) => {
+                INSUFFICIENT_FUNDS
+            }
+            _ if transfer.options.is_hold => HELD,
             (_, Some(payee_balance))
                 if payer != payee && payee_balance.checked_add(amount).is_none() =>
             {

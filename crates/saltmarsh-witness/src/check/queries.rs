@@ -18,10 +18,13 @@ struct Page {
     hasher: EntryHasher,
 }
 
+/// The owner, the balance and the held amount.
+pub type ExpectedAccount = (u32, u64, u64);
+
 #[derive(Default)]
 pub struct Queries {
-    /// The owner and balance by height and account; `None` if the replay has no such state.
-    pub accounts: BTreeMap<(u64, u32), Option<(u32, u64)>>,
+    /// By height and account; `None` if the replay has no such state.
+    pub accounts: BTreeMap<(u64, u32), Option<ExpectedAccount>>,
     /// The entries of each page whose range the ledger covers, by exchange index.
     pub pages: HashMap<usize, EntryHasher>,
     /// By the first height of their range.
@@ -42,7 +45,7 @@ impl Queries {
         let mut queries = Self::default();
         for (exchange_index, exchange) in exchanges.iter().enumerate() {
             match (exchange.request, &exchange.response) {
-                (_, Response::Account(state)) => {
+                (_, Response::Account(state) | Response::AccountWithHolds(state, _)) => {
                     queries.accounts.insert((state.height, state.account), None);
                 }
                 (_, Response::Proof(proof)) => queries.accounts.extend(
@@ -99,7 +102,8 @@ impl Queries {
         for (&(_, account), state) in self.accounts.range_mut((height, 0)..=(height, u32::MAX)) {
             *state = accounts
                 .get_owner(account)
-                .zip(accounts.get_balance(account));
+                .zip(accounts.get_balance(account))
+                .map(|(owner, balance)| (owner, balance, accounts.get_held_amount(account)));
         }
         self.open_pages
             .extend(self.waiting_pages.remove(&height).unwrap_or_default());

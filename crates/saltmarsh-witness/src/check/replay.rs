@@ -15,7 +15,7 @@ use super::report::{Promise, Report};
 use crate::event::{Execution, FeedEntry};
 use crate::format::batch::{
     AUTHORITY_PARTICIPANT, Batch, BatchKey, DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT,
-    MAX_TRANSFER_COUNT, OUTCOME_NAMES, Outcome, PARTICIPANT_SUSPENDED, SETTLED,
+    MAX_TRANSFER_COUNT, OUTCOME_NAMES, Outcome, PARTICIPANT_SUSPENDED, SETTLED, Transfer,
 };
 use crate::format::block::{Block, Header};
 use crate::format::codec::Reader;
@@ -157,6 +157,7 @@ impl<'a> Ledger<'a> {
             .copied()
             .unwrap_or_else(|| self.accounts.compute_supply());
         let (mut entries, mut first_index) = (Vec::new(), 0);
+        self.accounts.expire_holds(timestamp_ms);
         for ((batch, outcomes), is_signed) in block.batches.iter().zip(signature_results) {
             let key = batch.key;
             let mut check_batch = |condition, problem: &str| {
@@ -187,6 +188,15 @@ impl<'a> Ledger<'a> {
                 validity.contains(&timestamp_ms),
                 "is outside its validity period",
             );
+            let is_too_long = |item: &Transfer| {
+                item.options.is_hold
+                    && item.decision.is_none()
+                    && item.options.deadline_ms > Some(*validity.end())
+            };
+            check_batch(
+                !batch.transfers.iter().any(is_too_long),
+                "has a hold that outlasts it",
+            );
             let execution = Execution {
                 height,
                 timestamp_ms,
@@ -204,7 +214,7 @@ impl<'a> Ledger<'a> {
                 }
                 None => true,
             };
-            let expected_outcomes = self.execute_transfers(&block.header, batch);
+            let expected_outcomes = self.execute_transfers(&block.header, first_index, batch);
             for (transfer_index, (&transfer, &outcome)) in
                 (0..).zip(batch.transfers.iter().zip(outcomes))
             {
@@ -263,9 +273,15 @@ impl<'a> Ledger<'a> {
         self.epoch_rules.iter().any(|rules| rules.version >= 5)
     }
 
-    fn execute_transfers(&mut self, header: &Header, batch: &Batch) -> Vec<Outcome> {
+    fn execute_transfers(
+        &mut self,
+        header: &Header,
+        first_index: u32,
+        batch: &Batch,
+    ) -> Vec<Outcome> {
         let (signer, version) = (batch.key.participant, self.get_rules(header).version);
         if let (Some(_), [transfer]) = (&batch.proposal, batch.transfers.as_slice())
+            && transfer.decision.is_none()
             && self.authority_record.has_transfer(transfer)
         {
             return vec![DUPLICATE_REFERENCE];
@@ -274,6 +290,21 @@ impl<'a> Ledger<'a> {
             self.registry
                 .is_suspended(participant, header.height.saturating_sub(1))
         };
+        let context = TransferContext {
+            signer,
+            timestamp_ms: header.timestamp_ms,
+            is_owner_blocked: &|owner| version >= 5 && is_suspended(owner),
+        };
+        let resolutions = batch.transfers.iter().map(|&item| {
+            let decision = item.decision?;
+            Some(match is_suspended(signer) {
+                true => PARTICIPANT_SUSPENDED,
+                false => self.accounts.execute_resolution(&context, item, decision),
+            })
+        });
+        if let Some(outcomes) = resolutions.collect() {
+            return outcomes;
+        }
         let log = self.reference_logs.entry(signer).or_default();
         let mut outcomes = Vec::new();
         for transfer in &batch.transfers {
@@ -293,18 +324,18 @@ impl<'a> Ledger<'a> {
                 SETTLED
             });
         }
-        let context = TransferContext {
-            signer,
-            timestamp_ms: header.timestamp_ms,
-            is_owner_blocked: &|owner| version >= 5 && is_suspended(owner),
-        };
         let mut start = 0;
         for group in batch
             .transfers
             .split_inclusive(|transfer| !transfer.options.is_linked)
         {
-            self.accounts
-                .execute_group(&context, group, &mut outcomes[start..][..group.len()]);
+            let group_outcomes = &mut outcomes[start..][..group.len()];
+            if group[0].options.is_hold && group_outcomes[0] == SETTLED {
+                let cursor = (header.height, first_index as u16 + start as u16);
+                group_outcomes[0] = self.accounts.execute_hold(&context, cursor, &group[0]);
+            } else {
+                self.accounts.execute_group(&context, group, group_outcomes);
+            }
             start += group.len();
         }
         if signer == AUTHORITY_PARTICIPANT && version >= 4 {

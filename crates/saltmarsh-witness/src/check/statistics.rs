@@ -38,7 +38,7 @@ pub fn describe_coverage(record: &Record, ledger: &Ledger) -> Vec<String> {
                 BatchStatus::HistoryMissing => "history_missing",
             },
             Response::Status { .. } => "status",
-            Response::Account(_) => "balance",
+            Response::Account(_) | Response::AccountWithHolds(..) => "balance",
             Response::Supply(_) => "supply",
             Response::Blocks(_) => "blocks",
             Response::Proof(_) => "proof",

@@ -41,7 +41,10 @@ pub const PAYEE_BLOCKED: Outcome = 16;
 pub const PAYEE_CLOSED: Outcome = 17;
 pub const ACCEPTANCE_REQUIRED: Outcome = 18;
 pub const LINKED_FAILED: Outcome = 19;
-pub const OUTCOME_NAMES: [&str; 20] = [
+pub const HELD: Outcome = 20;
+pub const HOLD_NOT_OPEN: Outcome = 21;
+pub const HOLD_REJECTED: Outcome = 22;
+pub const OUTCOME_NAMES: [&str; 23] = [
     "settled",
     "payer_not_owned",
     "unknown_account",
@@ -62,6 +65,9 @@ pub const OUTCOME_NAMES: [&str; 20] = [
     "payee_closed",
     "acceptance_required",
     "linked_failed",
+    "held",
+    "hold_not_open",
+    "hold_rejected",
 ];
 
 pub fn parse_outcome(name: &str) -> Result<Outcome> {
@@ -123,6 +129,14 @@ pub struct Transfer {
     pub amount: u64,
     pub reference: Option<[u8; 16]>,
     pub options: TransferOptions,
+    /// With it, this is a resolution, and the other fields repeat its hold.
+    pub decision: Option<Decision>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Decision {
+    pub hold_cursor: (u64, u16),
+    pub rejection_reason: Option<[u8; 4]>,
 }
 
 /// The fields of protocol version 5.
@@ -132,6 +146,7 @@ pub struct TransferOptions {
     pub message_digest: Option<Digest>,
     pub original_reference: Option<[u8; 16]>,
     pub is_linked: bool,
+    pub is_hold: bool,
 }
 
 impl Transfer {
@@ -139,7 +154,7 @@ impl Transfer {
         let payer = reader.read_varint(u32::MAX.into())? as u32;
         let payee = reader.read_varint(u32::MAX.into())? as u32;
         let (amount, flags) = (reader.read_varint(u64::MAX)?, reader.read_u8()?);
-        ensure!(flags < 32, "transfer flags {flags} are unknown");
+        ensure!(flags < 64, "transfer flags {flags} are unknown");
         let has_bit = |bit: u8| flags >> bit & 1 == 1;
         Ok(Self {
             payer,
@@ -151,16 +166,47 @@ impl Transfer {
                 message_digest: has_bit(2).then(|| reader.read_array()).transpose()?,
                 original_reference: has_bit(3).then(|| reader.read_array()).transpose()?,
                 is_linked: has_bit(4),
+                is_hold: has_bit(5),
             },
+            decision: None,
         })
     }
 
+    fn decode_resolution(reader: &mut Reader) -> Result<Self> {
+        let hold_cursor = (reader.read_u64()?, reader.read_u16()?);
+        let hold = Self::decode(reader)?;
+        let rejection_reason: Option<[u8; 4]> = reader.read_option(Reader::read_array)?;
+        let is_allowed = |byte: &u8| matches!(byte, b'A'..=b'Z' | b'0'..=b'9');
+        ensure!(
+            hold.is_valid_hold() && rejection_reason.iter().flatten().all(is_allowed),
+            "the resolution of hold {hold_cursor:?} is malformed"
+        );
+        let decision = Some(Decision {
+            hold_cursor,
+            rejection_reason,
+        });
+        Ok(Self { decision, ..hold })
+    }
+
+    fn is_valid_hold(&self) -> bool {
+        self.options.is_hold
+            && self.reference.is_some()
+            && self.options.deadline_ms.is_some()
+            && !self.options.is_linked
+            && self.payer.max(self.payee) != ISSUANCE_ACCOUNT
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
+        if let Some(decision) = self.decision {
+            output.extend(decision.hold_cursor.0.to_be_bytes());
+            output.extend(decision.hold_cursor.1.to_be_bytes());
+        }
         for value in [self.payer.into(), self.payee.into(), self.amount] {
             write_varint(output, value);
         }
         let options = &self.options;
         let bits = [
+            options.is_hold,
             options.is_linked,
             options.original_reference.is_some(),
             options.message_digest.is_some(),
@@ -180,13 +226,21 @@ impl Transfer {
         );
         output.extend(options.message_digest.iter().flatten());
         output.extend(options.original_reference.iter().flatten());
+        if let Some(decision) = self.decision {
+            output.push(decision.rejection_reason.is_some().into());
+            output.extend(decision.rejection_reason.iter().flatten());
+        }
     }
 }
 
 pub fn encode_batch_body(key: BatchKey, guard: Option<Guard>, transfers: &[Transfer]) -> Vec<u8> {
     let mut body = Vec::new();
     key.encode(&mut body);
-    body.push(if guard.is_some() { 2 } else { 0 });
+    body.push(match transfers.first().and_then(|first| first.decision) {
+        Some(_) => 4,
+        None if guard.is_some() => 2,
+        None => 0,
+    });
     body.extend(guard.iter().flat_map(Guard::encode));
     write_list(&mut body, transfers, Transfer::encode);
     body
@@ -238,7 +292,7 @@ impl Batch {
         let content_start = reader.remaining;
         let (mut transfers, mut operation, mut guard) = (Vec::new(), None, None);
         match reader.read_u8()? {
-            kind @ (0 | 2) => {
+            kind @ (0 | 2 | 4) => {
                 if kind == 2 {
                     guard = Some(Guard {
                         height: reader.read_u64()?,
@@ -246,7 +300,17 @@ impl Batch {
                     });
                 }
                 let list_start = reader.remaining;
-                transfers = reader.read_list(MAX_TRANSFER_COUNT, Transfer::decode)?;
+                let decode_item = match kind {
+                    4 => Transfer::decode_resolution,
+                    _ => Transfer::decode,
+                };
+                transfers = reader.read_list(MAX_TRANSFER_COUNT, decode_item)?;
+                let mut groups = transfers.split_inclusive(|item| !item.options.is_linked);
+                ensure!(
+                    groups.all(|group| group.iter().all(|item| !item.options.is_hold)
+                        || (group.len() == 1 && group[0].is_valid_hold())),
+                    "batch {key} has a malformed hold"
+                );
                 ensure!(
                     reader.get_consumed_bytes(list_start).len() <= 150_000,
                     "the transfers of batch {key} exceed 150,000 bytes"
@@ -379,7 +443,12 @@ impl Receipt {
             reader.read_u8()?,
         );
         ensure!(is_last <= 1, "is_last {is_last} is neither 0 nor 1");
-        let transfer = reader.read_option(Transfer::decode)?;
+        let transfer = match reader.read_u8()? {
+            0 => None,
+            1 => Some(Transfer::decode(reader)?),
+            2 => Some(Transfer::decode_resolution(reader)?),
+            kind => bail!("subject kind {kind} is unknown"),
+        };
         Ok(Self {
             key,
             batch_digest: transfer
@@ -399,7 +468,10 @@ impl Receipt {
         self.key.encode(&mut leaf);
         leaf.extend(self.index.to_be_bytes());
         leaf.push(self.is_last.into());
-        leaf.push(self.transfer.is_some().into());
+        leaf.push(
+            self.transfer
+                .map_or(0, |item| 1 + u8::from(item.decision.is_some())),
+        );
         match &self.transfer {
             Some(transfer) => transfer.encode(&mut leaf),
             None => leaf.extend(self.batch_digest.iter().flatten()),

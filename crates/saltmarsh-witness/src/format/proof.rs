@@ -33,7 +33,7 @@ pub struct VerifiedClaims {
 }
 
 /// What protocol version 5 adds to [`compute_max_proof_bytes`].
-pub const VERSION_5_PROOF_BYTES: usize = 216;
+pub const VERSION_5_PROOF_BYTES: usize = 231;
 
 /// Returns the documented size bound for a proof of one transfer or block.
 pub fn compute_max_proof_bytes(validator_count: usize) -> usize {

@@ -21,7 +21,9 @@ impl GuardTracker {
         self.uncounted_entries.extend(
             entries
                 .iter()
-                .filter(|entry| entry.transfer.reference.is_some())
+                .filter(|entry| {
+                    entry.transfer.reference.is_some() && entry.transfer.decision.is_none()
+                })
                 .filter(|entry| !(DUPLICATE_REFERENCE..=GUARD_REQUIRED).contains(&entry.outcome))
                 .map(|entry| (entry.cursor.0, entry.key.participant)),
         );

@@ -4,6 +4,7 @@
 //! every expected validator votes at a height that became final after the last batch.
 
 mod guards;
+mod holds;
 mod reads;
 mod responses;
 mod session;

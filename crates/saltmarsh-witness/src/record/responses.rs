@@ -13,7 +13,7 @@ use crate::event::{
     BatchStatus, Cursor, EntryHasher, Execution, FeedEntry, FeedFilter, ProofSummary, ProofTarget,
     Request, Response, ValidatorBitmap,
 };
-use crate::format::batch::{BatchKey, Transfer, TransferOptions, parse_outcome};
+use crate::format::batch::{BatchKey, Decision, Transfer, TransferOptions, parse_outcome};
 use crate::format::block::Block;
 use crate::format::codec::Reader;
 use crate::format::proof::{
@@ -45,6 +45,7 @@ struct AccountJson {
     account: u32,
     owner: u32,
     balance: Amount,
+    held_amount: Option<Amount>,
     finalized_height: u64,
 }
 
@@ -107,6 +108,10 @@ struct EntryJson {
     original_reference: Option<Uuid>,
     #[serde(default)]
     is_linked: bool,
+    #[serde(default)]
+    is_hold: bool,
+    hold_cursor: Option<String>,
+    rejection_reason: Option<String>,
     outcome: String,
     balance: Option<Amount>,
 }
@@ -160,12 +165,16 @@ pub async fn parse_response(
                 "the balance is that of account {}",
                 json.account
             );
-            Response::Account(AccountState {
+            let state = AccountState {
                 height: json.finalized_height,
                 account,
                 owner: json.owner,
                 balance: json.balance.0,
-            })
+            };
+            match json.held_amount {
+                Some(Amount(held_amount)) => Response::AccountWithHolds(state, held_amount),
+                None => Response::Account(state),
+            }
         }
         Request::Supply => {
             let SupplyJson {
@@ -216,6 +225,7 @@ pub async fn parse_response(
                     .guards
                     .lock()
                     .add_page(&entries, next_cursor);
+                session.traffic.holds.lock().add_page(&entries);
             }
             summarize_entries(&entries, next_cursor, None)
         }
@@ -410,6 +420,17 @@ fn parse_cursor(text: &str) -> Result<Cursor> {
     Ok((height.parse()?, index.parse()?))
 }
 
+fn parse_decision(entry: &EntryJson) -> Result<Option<Decision>> {
+    let Some((height, index)) = entry.hold_cursor.as_deref().map(parse_cursor).transpose()? else {
+        return Ok(None);
+    };
+    let reason = entry.rejection_reason.as_deref();
+    Ok(Some(Decision {
+        hold_cursor: (height, index.try_into()?),
+        rejection_reason: reason.map(|text| text.as_bytes().try_into()).transpose()?,
+    }))
+}
+
 fn parse_entries(entries: &[EntryJson]) -> Result<Vec<FeedEntry>> {
     let parse_entry = |entry: &EntryJson| {
         Ok(FeedEntry {
@@ -434,7 +455,9 @@ fn parse_entries(entries: &[EntryJson]) -> Result<Vec<FeedEntry>> {
                         .transpose()?,
                     original_reference: entry.original_reference.map(Uuid::into_bytes),
                     is_linked: entry.is_linked,
+                    is_hold: entry.is_hold,
                 },
+                decision: parse_decision(entry)?,
             },
             outcome: parse_outcome(&entry.outcome)?,
         })

@@ -1,5 +1,5 @@
 //! Seeded, uneven traffic. The seed determines everything but the time and run tag in batch IDs,
-//! the guards and the signature bytes.
+//! the guards, the resolutions and the signature bytes.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,7 @@ use rand::Rng;
 use rand_distr::{LogNormal, Zipf};
 
 use super::guards::GuardTracker;
+use super::holds::{HoldTracker, add_holds};
 use crate::event::{BatchInfo, BatchKind, RunInfo};
 use crate::format::Digest;
 use crate::format::batch::{
@@ -94,6 +95,7 @@ fn add_options(rng: &mut impl Rng, transfers: &mut [Transfer], scheduled_us: u64
                 .random_bool(0.05)
                 .then(|| sample_recurring_reference(rng, scheduled_us)),
             is_linked: index_from_end > 0 && rng.random_bool(0.4),
+            is_hold: false,
         };
     }
 }
@@ -116,6 +118,7 @@ pub struct Traffic {
     pub has_version_3: bool,
     has_version_5: bool,
     pub guards: Mutex<GuardTracker>,
+    pub holds: Mutex<HoldTracker>,
     info: RunInfo,
     signers: Vec<Signer>,
     account_count: usize,
@@ -151,6 +154,7 @@ impl Traffic {
             has_version_3: genesis.protocol_version >= Some(3),
             has_version_5: genesis.protocol_version >= Some(5),
             guards: Mutex::default(),
+            holds: Mutex::default(),
             info: info.clone(),
             signers,
             account_count: genesis.list_accounts().count(),
@@ -185,6 +189,7 @@ impl Traffic {
             amount: sample_log_normal(rng, 5000.0),
             reference: rng.random_bool(0.9).then(|| rng.random()),
             options: TransferOptions::default(),
+            decision: None,
         };
         match rng.random_range(0..2000) {
             // Whether an amount of this size settles depends on the order of execution.
@@ -264,6 +269,19 @@ impl Traffic {
         // A larger batch with options could exceed the size limit.
         if self.has_version_5 && transfers.len() <= 1600 && rng.random_bool(0.5) {
             add_options(rng, &mut transfers, scheduled_us, now_ms);
+            add_holds(rng, &mut transfers, now_ms, time_ms + self.batch_ttl_ms);
+        }
+        // A resolution has up to 108 bytes.
+        if self.has_version_5 && load == LoadKind::Mixed && guard.is_none() && rng.random_bool(0.15)
+        {
+            let max_count = transfers.len().min(1000);
+            let resolutions =
+                self.holds
+                    .lock()
+                    .sample_resolutions(rng, &signer.accounts, max_count);
+            if !resolutions.is_empty() {
+                transfers = resolutions;
+            }
         }
         // A signature for another network is well-formed but invalid.
         let network_id: Digest = if kind == BatchKind::InvalidSignature {
