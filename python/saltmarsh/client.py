@@ -237,6 +237,21 @@ class Client:
         encoding, contents = self._native.get_proof(json.dumps(claims, default=str))
         return Proof(encoding, decode_json(ProofContents, contents))
 
+    def get_range_proof(
+        self,
+        *,
+        account: int | None = None,
+        participant: int | None = None,
+        **bounds: "Unpack[StatementRange]",
+    ) -> Proof:
+        """Prove all settled transfers of `account`, or all receipts of `participant`, in a range.
+
+        The range needs an end, and protocol version 5. An account's range needs a later transfer or
+        certified checkpoint; until then, this raises `RequestError` with `checkpoint_not_found`.
+        """
+        encoding, contents = self._native.get_range_proof(account, participant, json.dumps(bounds))
+        return Proof(encoding, decode_json(ProofContents, contents))
+
     def export_chain(self) -> bytes:
         """Return the chain of validator set transitions, for `verify_proof`."""
         return self._native.export_chain()

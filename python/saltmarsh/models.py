@@ -251,6 +251,23 @@ class ProvenBalance:
 
 
 @dataclass(slots=True)
+class ProvenRange:
+    """The proof has all receipts of `account`, or else of `participant`, between the two cursors.
+
+    Earlier receipts are older than `from_time_ms`, and later ones not older than `to_time_ms`.
+    """
+
+    participant: int | None
+    account: int | None
+    first_cursor: str
+    next_cursor: str
+    from_time_ms: int | None
+    to_time_ms: int | None
+    opening_balance: int | None
+    closing_balance: int | None
+
+
+@dataclass(slots=True)
 class ProofContents:
     """What a valid proof authenticates. A receipt in it can show a rejection."""
 
@@ -263,6 +280,7 @@ class ProofContents:
     blocks: list[ProvenBlock]
     receipts: list[ProvenReceipt]
     balances: list[ProvenBalance]
+    range: ProvenRange | None = None
 
 
 @dataclass(slots=True)

@@ -7,11 +7,11 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use saltmarsh_client::api::files::ClientFile;
 use saltmarsh_client::api::report::ProofReport;
-use saltmarsh_client::api::{BatchQuery, ClaimRequest};
-use saltmarsh_client::types::Encode;
+use saltmarsh_client::api::{BatchQuery, ClaimRequest, StatementQuery};
+use saltmarsh_client::types::{Encode, RangeSubject};
 use saltmarsh_client::{
-    AccountId, BatchKey, CheckedProof, ClientOptions, FeedOptions, Height, ParticipantId,
-    ValidatorId, read_genesis,
+    AccountId, BatchKey, CheckedProof, ClientOptions, Cursor, FeedOptions, Height, ParticipantId,
+    RangeEnd, RangeStart, ValidatorId, read_genesis,
 };
 
 use crate::convert::{
@@ -159,6 +159,54 @@ impl Client {
             } else {
                 format_json(statement)
             }
+        }))
+    }
+
+    fn get_range_proof(
+        &self,
+        py: Python<'_>,
+        account: Option<u32>,
+        participant: Option<u32>,
+        bounds: &str,
+    ) -> PyResult<ProofFields> {
+        let subject = match (account, participant) {
+            (Some(account), None) => RangeSubject::Account(AccountId(account)),
+            (None, Some(participant)) => RangeSubject::Feed(ParticipantId(participant)),
+            _ => {
+                return Err(build_value_error(
+                    "subject",
+                    "expected either account or participant",
+                ));
+            }
+        };
+        let bounds: StatementQuery = parse_json("range", bounds)?;
+        let start = match (bounds.from_height, bounds.from_time_ms) {
+            (height, None) => RangeStart::Cursor(Cursor::from_height(height.unwrap_or_default())),
+            (None, Some(time_ms)) => RangeStart::TimeMs(time_ms),
+            _ => {
+                return Err(build_value_error(
+                    "range",
+                    "from_height excludes from_time_ms",
+                ));
+            }
+        };
+        let end = match (bounds.to_height, bounds.to_time_ms) {
+            (Some(height), None) => RangeEnd::Height(height),
+            (None, Some(time_ms)) => RangeEnd::TimeMs(time_ms),
+            _ => {
+                return Err(build_value_error(
+                    "range",
+                    "expected either to_height or to_time_ms",
+                ));
+            }
+        };
+        let request = self.inner.get_range_proof(subject, start, end);
+        let proof = self.executor.block_on(py, request)?;
+        Ok(py.detach(|| {
+            (
+                proof.file.into(),
+                format_json(ProofReport::from_range(&proof.contents)),
+            )
         }))
     }
 

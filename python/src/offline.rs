@@ -10,7 +10,8 @@ use saltmarsh_client::api::files::read_trust_anchor;
 use saltmarsh_client::api::report::ProofReport;
 use saltmarsh_client::keys::write_key_file;
 use saltmarsh_client::types::{
-    Decode, Digest, Genesis, Proof, RestartHistory, TransitionChain, TrustAnchor, json,
+    Decode, Digest, FileKind, Genesis, Proof, RangeProof, RestartHistory, TransitionChain,
+    TrustAnchor, json,
 };
 
 use crate::convert::{
@@ -133,6 +134,11 @@ pub fn verify_proof(
             anchor = anchor
                 .with_pin(parse_argument("pin", pin)?, &[])
                 .map_err(build_proof_error)?;
+        }
+        if FileKind::detect(encoding) == Some(FileKind::RangeProof) {
+            let proof = RangeProof::from_bytes(encoding.to_vec()).map_err(build_proof_error)?;
+            let range = anchor.verify_range(&proof).map_err(build_proof_error)?;
+            return Ok(format_json(ProofReport::from_range(&range)));
         }
         let proof = Proof::from_bytes(encoding.to_vec()).map_err(build_proof_error)?;
         Ok(format_json(ProofReport::new(

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::chain_time::ChainTime;
 use crate::dispatch::Dispatch;
 use crate::epoch::EpochTracker;
+use crate::expiry::ExpiryRanges;
 use crate::finality::Finality;
 use crate::hedge::READ_HEDGE_LIMIT;
 use crate::owners::{OwnerDirectory, RecentOwners};
@@ -37,6 +38,8 @@ pub(crate) struct SharedState {
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
     pub chain_time: ChainTime,
+    /// It is held while one is downloaded.
+    pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     pub owners: RwLock<OwnerDirectory>,
     /// Held while `owners` is being extended.
@@ -55,6 +58,7 @@ impl Client {
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
             chain_time: ChainTime::default(),
+            expiry_ranges: Default::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),
             recent_owners: Default::default(),
             genesis,

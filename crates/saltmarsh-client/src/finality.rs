@@ -69,7 +69,7 @@ impl Finality {
     }
 
     /// Whether `header` cannot descend from the restart block at or below its height.
-    fn is_reversed(&self, header: &Header) -> bool {
+    pub fn is_reversed(&self, header: &Header) -> bool {
         let restarts = self.restarts.read();
         restarts
             .find_record_at(header.height)

@@ -19,6 +19,7 @@ mod dispatch;
 mod endpoint;
 mod epoch;
 mod error;
+mod expiry;
 mod feed;
 mod finality;
 mod hedge;

@@ -51,7 +51,7 @@ pub struct CheckedRange {
 
 pub(crate) fn build_range_request(subject: RangeSubject, query: RangeQuery) -> Request {
     let query = RangeQuery {
-        limit: Some(MAX_PAGE_ENTRIES),
+        limit: query.limit.or(Some(MAX_PAGE_ENTRIES)),
         ..query
     };
     let request = match subject {
@@ -78,6 +78,90 @@ pub(crate) struct CheckedPage {
     pub range: VerifiedRange,
 }
 
+/// Downloads the pages of a range, all under one certificate.
+pub(crate) struct RangeReader<'a> {
+    client: &'a Client,
+    end: RangeEnd,
+    /// That of the next page.
+    query: RangeQuery,
+    /// The page that ends the range. It comes first, because validators soon discard heads and snapshots.
+    closing: CheckedPage,
+    certified: Arc<VerifiedFinalization>,
+    has_ended: bool,
+}
+
+impl<'a> RangeReader<'a> {
+    pub async fn open(
+        client: &'a Client,
+        subject: RangeSubject,
+        start: RangeStart,
+        end: RangeEnd,
+    ) -> Result<Self, ClientError> {
+        let mut query = RangeQuery {
+            min_height: client.get_read_height(),
+            ..RangeQuery::default()
+        };
+        match end {
+            RangeEnd::Height(height) => {
+                (query.cursor, query.to_height) =
+                    (Some(Cursor::from_height(height.next())), Some(height));
+            }
+            RangeEnd::TimeMs(time_ms) => {
+                (query.from_time_ms, query.to_time_ms) = (Some(time_ms), Some(time_ms))
+            }
+        }
+        let closing = client.get_advancing_page(subject, query, None, end).await?;
+        let certified = Arc::new(closing.range.finalization().clone());
+        query.certified_height = Some(certified.header().height);
+        (query.cursor, query.from_time_ms) = match start {
+            RangeStart::Cursor(cursor) => (Some(cursor), None),
+            RangeStart::TimeMs(time_ms) => (None, Some(time_ms)),
+        };
+        Ok(Self {
+            client,
+            end,
+            query,
+            closing,
+            certified,
+            has_ended: false,
+        })
+    }
+
+    /// Each page starts at the end of the previous one. There is at least one.
+    pub async fn next_page(&mut self) -> Result<Option<CheckedPage>, ClientError> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let checked = match self.find_last_page() {
+            Some(checked) => checked,
+            None => {
+                let (subject, certified) = (self.closing.page.subject, Some(&self.certified));
+                let download = self
+                    .client
+                    .get_advancing_page(subject, self.query, certified, self.end);
+                download.await?
+            }
+        };
+        self.has_ended = self.end.is_reached(&checked.range);
+        (self.query.cursor, self.query.from_time_ms) = (Some(checked.range.cursors().end), None);
+        Ok(Some(checked))
+    }
+
+    /// Returns the closing page, if it is valid from the next cursor too.
+    fn find_last_page(&self) -> Option<CheckedPage> {
+        let page = RangePage {
+            cursor: self.query.cursor?,
+            ..self.closing.page.clone()
+        };
+        let range = self.certified.verify_page(&page).ok()?;
+        self.end.is_reached(&range).then_some(CheckedPage {
+            finalization: None,
+            page,
+            range,
+        })
+    }
+}
+
 impl Client {
     /// Returns the first cursor of protocol version 5, if this client has seen that version start.
     pub fn find_first_proven_cursor(&self) -> Option<Cursor> {
@@ -99,67 +183,48 @@ impl Client {
         start: RangeStart,
         end: RangeEnd,
     ) -> Result<CheckedRange, ClientError> {
-        let mut query = RangeQuery {
-            min_height: self.get_read_height(),
-            ..RangeQuery::default()
-        };
-        match end {
-            RangeEnd::Height(height) => {
-                (query.cursor, query.to_height) =
-                    (Some(Cursor::from_height(height.next())), Some(height));
-            }
-            RangeEnd::TimeMs(time_ms) => {
-                (query.from_time_ms, query.to_time_ms) = (Some(time_ms), Some(time_ms))
-            }
-        }
-        // The page that closes the range comes first, because validators soon discard heads and snapshots.
-        let closing = self.get_advancing_page(subject, query, None, end).await?;
-        let certified = Arc::new(closing.range.finalization().clone());
-        query.certified_height = Some(certified.header().height);
-        (query.cursor, query.from_time_ms) = match start {
-            RangeStart::Cursor(cursor) => (Some(cursor), None),
-            RangeStart::TimeMs(time_ms) => (None, Some(time_ms)),
-        };
-        let (mut pages, mut previous) = (Vec::new(), None::<VerifiedRange>);
-        let contents = loop {
-            let last_page = query.cursor.map(|cursor| RangePage {
-                cursor,
-                ..closing.page.clone()
-            });
-            let page = match last_page.filter(|page| {
-                certified
-                    .verify_page(page)
-                    .is_ok_and(|range| end.is_reached(&range))
-            }) {
-                Some(page) => page,
-                None => {
-                    self.get_advancing_page(subject, query, Some(&certified), end)
-                        .await?
-                        .page
-                }
+        let proof = self
+            .find_range_proof(subject, start, end, usize::MAX)
+            .await?;
+        Ok(proof.expect("no range has more receipts"))
+    }
+
+    /// Like [`Self::get_range_proof`], but returns `None` beyond `max_receipt_count` receipts.
+    pub(crate) async fn find_range_proof(
+        &self,
+        subject: RangeSubject,
+        start: RangeStart,
+        end: RangeEnd,
+        max_receipt_count: usize,
+    ) -> Result<Option<CheckedRange>, ClientError> {
+        let mut reader = RangeReader::open(self, subject, start, end).await?;
+        let page_limit = max_receipt_count
+            .saturating_add(1)
+            .min(MAX_PAGE_ENTRIES as usize);
+        reader.query.limit = Some(page_limit as u32);
+        let (mut pages, mut contents) = (Vec::new(), None::<VerifiedRange>);
+        while let Some(CheckedPage { page, range, .. }) = reader.next_page().await? {
+            let range = match contents {
+                Some(previous) => previous.append_page(&page),
+                None => Ok(range),
             };
-            let result = match previous {
-                Some(range) => range.append_page(&page),
-                None => certified.verify_page(&page),
-            };
-            let range = result.expect("the page has been verified from the range's end");
+            let range = range.expect("the page has been verified from the range's end");
+            if range.receipts().len() > max_receipt_count {
+                return Ok(None);
+            }
+            contents = Some(range);
             pages.push(page);
-            if end.is_reached(&range) {
-                break range;
-            }
-            (query.cursor, query.from_time_ms) = (Some(range.cursors().end), None);
-            previous = Some(range);
+        }
+        let finalization = reader.closing.finalization;
+        let finalization = finalization.expect("the first request names none");
+        let proof = RangeProof {
+            finalization,
+            pages,
         };
-        let finalization = closing.finalization.expect("the first request names none");
-        Ok(CheckedRange {
-            file: RangeProof {
-                finalization,
-                pages,
-            }
-            .to_bytes()
-            .into(),
-            contents,
-        })
+        Ok(Some(CheckedRange {
+            file: proof.to_bytes().into(),
+            contents: contents.expect("a range has a page"),
+        }))
     }
 
     /// Returns a proof of the signer's feed during the whole validity of the batch with `key`.

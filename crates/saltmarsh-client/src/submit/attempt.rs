@@ -23,8 +23,11 @@ pub(super) enum Status {
         /// Whether it was not final yet when the request arrived.
         is_new: bool,
     },
-    /// The validator states that none executed. Only the end of the validity range is proven.
-    Expired,
+    /// The validator states that none executed.
+    Expired {
+        /// Whether the signer's feed shows that. Otherwise only the end of the validity range is proven.
+        is_proven: bool,
+    },
     NotFinal {
         /// Whether the validator waited about as long as the request asked for.
         has_waited: bool,
@@ -115,12 +118,18 @@ impl Target<'_> {
                 });
             }
             BatchStatus::Expired => {
+                let mut is_proven = false;
                 if should_verify {
                     self.verify_validity_ended(body.finalized_height, &response)
                         .boxed()
                         .await?;
+                    is_proven = self
+                        .client
+                        .prove_expiry(self.key, &response)
+                        .boxed()
+                        .await?;
                 }
-                return Ok(Status::Expired);
+                return Ok(Status::Expired { is_proven });
             }
             BatchStatus::Pending | BatchStatus::Unknown => {
                 let has_waited = sent_at.elapsed() >= LONG_POLL_TIME / 2;

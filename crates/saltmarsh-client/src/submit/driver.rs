@@ -91,11 +91,12 @@ impl<'a> SubmissionDriver<'a> {
                 Some(SubmitError::Refused { cause, .. }) => {
                     !cause.code().is_some_and(is_access_error)
                 }
-                failure => matches!(failure, Some(SubmitError::Expired(_))),
+                Some(SubmitError::Expired(_)) => !self.reports.is_expiry_proven,
+                _ => false,
             };
             match failure {
                 None => self.perform_actions(),
-                Some(_) if !epoch_check.is_terminated() => {}
+                Some(_) if !epoch_check.is_terminated() && !self.reports.is_expiry_proven => {}
                 Some(_) if is_statement && !is_epoch_confirmed => {
                     epoch_check = target.client.confirm_epoch(Duration::MAX).fuse();
                 }
@@ -203,8 +204,8 @@ impl<'a> SubmissionDriver<'a> {
         }
         let answer = match &result {
             Ok(Status::Executed { is_new, .. }) => Answer::Executed { is_new: *is_new },
-            Ok(Status::Expired) => {
-                self.reports.record_expiry(id.validator);
+            Ok(Status::Expired { is_proven }) => {
+                self.reports.record_expiry(id.validator, *is_proven);
                 self.build_report_answer()
             }
             Ok(Status::NotFinal { has_waited: true }) => Answer::NotFinal,

@@ -19,6 +19,8 @@ pub(super) struct Reports {
     /// The endpoint that made each statement. A validator's previous address confirms nothing.
     sources: BTreeMap<ValidatorId, Arc<Endpoint>>,
     expiry_reporters: Vec<ValidatorId>,
+    /// Such an expiry needs no other validator.
+    pub is_expiry_proven: bool,
     /// The validators that report the batch itself as invalid.
     invalidity_reporters: Vec<ValidatorId>,
     /// One error per validator that is not asked again.
@@ -33,7 +35,8 @@ impl Reports {
         }
     }
 
-    pub fn record_expiry(&mut self, validator: ValidatorId) {
+    pub fn record_expiry(&mut self, validator: ValidatorId, is_proven: bool) {
+        self.is_expiry_proven |= is_proven;
         if self.reporters.insert(validator) {
             self.expiry_reporters.push(validator);
         }
@@ -94,7 +97,7 @@ impl Reports {
                 .count()
         };
         let expiry_count = count_members(&self.expiry_reporters);
-        if expiry_count >= required {
+        if self.is_expiry_proven || expiry_count >= required {
             return Some(SubmitError::Expired(key));
         }
         let (members, endpoints) = (client.validator_set(), client.list_validators());

@@ -21,6 +21,7 @@ mod output_files;
 mod payees;
 mod payment_files;
 mod payments;
+mod proven_reads;
 mod ranges;
 mod recovery;
 mod references;

@@ -186,7 +186,8 @@ async fn pays_and_receives_over_tls_with_participant_tokens() {
             .await
             .unwrap_err()
     };
-    file.endpoints[0].token_file = None;
+    // With a key, the client would open a session instead.
+    (file.endpoints[0].token_file, file.key_file) = (None, None);
     assert_eq!(
         get_error(&file).await.code(),
         Some(ErrorCode::Unauthenticated)

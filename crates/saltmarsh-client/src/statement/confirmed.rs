@@ -1,18 +1,16 @@
-//! Account statements: joins the pages of a range and checks that they reconcile and that
+//! Statements without a proof: joins the pages of a range and checks that they reconcile and that
 //! enough validators state them.
 
 use saltmarsh_api::{Cursor, MAX_PAGE_ENTRIES, StatementQuery, StatementResponse, paths};
 use saltmarsh_types::AccountId;
 
-use crate::chain_time::get_unix_time_ms;
 use crate::confirmation::{Confirmation, Demand};
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
 use crate::{Client, ClientError, Request, Response};
 
 impl Client {
-    /// Returns the statement of `account` for the whole range of `query`. Its entries lead from the
-    /// opening to the closing balance, and `confirmation_count` validators agree on all of it.
-    pub async fn get_statement(
+    /// Returns the whole range of `query`, on which `confirmation_count` validators agree.
+    pub(super) async fn get_confirmed_statement(
         &self,
         account: AccountId,
         query: StatementQuery,
@@ -22,10 +20,6 @@ impl Client {
             format: None,
             ..query
         };
-        if is_open_ended(&query) && self.pinned_validator.is_none() {
-            // Every validator confirms an old statement, as a prefix of its own.
-            self.confirm_finalized_height().await?;
-        }
         let mut statement = self.get_statement_page(account, query, None).await?;
         if is_open_ended(&query) {
             query.to_height = Some(statement.finalized_height);
@@ -37,52 +31,10 @@ impl Client {
                 .await?;
             statement.append_page(page);
         }
-        if query.to_time_ms.is_some() {
-            self.check_end_time(&statement).await?;
-        }
         Ok(statement)
     }
 
-    /// A time bound is compared with block timestamps. While those are ahead of the local clock, a
-    /// bound near the present would exclude transfers that have already settled, so that fails.
-    async fn check_end_time(&self, statement: &StatementResponse) -> Result<(), ClientError> {
-        let finalized_height = statement
-            .finalized_height
-            .max(self.get_read_height().unwrap_or_default());
-        let latest_block = self.get_block(finalized_height, false).await?;
-        let now_ms = get_unix_time_ms();
-        let lead_ms = latest_block.header.timestamp_ms.saturating_sub(now_ms);
-        if lead_ms == 0 {
-            return Ok(());
-        }
-        let query = StatementQuery {
-            from_height: Some(statement.to_height.next()),
-            to_height: Some(finalized_height),
-            limit: Some(1),
-            ..StatementQuery::default()
-        };
-        let mut from_height = query.from_height;
-        while from_height.is_some() {
-            let query = StatementQuery {
-                from_height,
-                ..query
-            };
-            let page = self
-                .get_statement_page(statement.account, query, None)
-                .await?;
-            match page.entries.first().map(|entry| &entry.transfer) {
-                Some(omitted) if omitted.timestamp_ms.saturating_add(lead_ms) > now_ms => {
-                    let height = omitted.cursor.height;
-                    return Err(ClientError::BlockTimeAhead { lead_ms, height });
-                }
-                Some(_) => break,
-                None => from_height = page.next_height,
-            }
-        }
-        Ok(())
-    }
-
-    async fn get_statement_page(
+    pub(super) async fn get_statement_page(
         &self,
         account: AccountId,
         query: StatementQuery,
@@ -155,7 +107,7 @@ impl Client {
     }
 }
 
-fn is_open_ended(query: &StatementQuery) -> bool {
+pub(super) fn is_open_ended(query: &StatementQuery) -> bool {
     query.to_height.is_none() && query.to_time_ms.is_none()
 }
 

@@ -1,0 +1,90 @@
+//! Proves from the signer's feed that a batch has expired, so that one server suffices.
+//!
+//! Batches expire in large numbers, so they share ranges. A feed with many receipts is not
+//! downloaded: batches expire during an overload too. See `journal/proven-statements.md`.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use saltmarsh_types::{BatchKey, ProtocolVersion, RangeSubject, VerifiedRange};
+
+use crate::ranges::{RangeEnd, RangeStart};
+use crate::{Client, ClientError, Response};
+
+/// About 1 MB.
+const MAX_RECEIPT_COUNT: usize = 2000;
+/// A range extends this far beyond its batch's validity, so that it covers other batches.
+const MARGIN_MS: u64 = 10_000;
+const MAX_RANGE_COUNT: usize = 8;
+/// A server that withholds the proof delays the statements of f + 1 validators by this much.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct ExpiryRanges {
+    /// The latest comes first.
+    ranges: VecDeque<VerifiedRange>,
+    /// The validity of the latest batch without a proof. Batches that overlap it cause no download.
+    unprovable_ms: Option<RangeInclusive<u64>>,
+}
+
+impl Client {
+    /// Returns whether the signer's feed proves what `response` states: that the batch with `key` has
+    /// expired. It fails if that feed has the batch. A block after its validity must be known.
+    pub(crate) async fn prove_expiry(
+        &self,
+        key: BatchKey,
+        response: &Response,
+    ) -> Result<bool, ClientError> {
+        let parameters = self.genesis().parameters();
+        let (first_ms, last_ms) = parameters.get_validity_range(&key.id).into_inner();
+        // A range from a time starts after the last block with a lower timestamp.
+        let min_start_ms = match self.shared.finality.find_upgrade(ProtocolVersion::V5) {
+            Some((height, _)) if height.0 == 0 => 0,
+            Some((_, upgrade_ms)) if upgrade_ms < first_ms => upgrade_ms + 1,
+            _ => return Ok(false),
+        };
+        let judge_range = |range: &VerifiedRange| {
+            let mut receipts = range.receipts().iter();
+            if let Some(own) = receipts.find(|own| own.receipt.batch_key == key) {
+                let reason = format!(
+                    "the status is expired, but receipt {} is of the batch",
+                    own.cursor
+                );
+                return Some(Err(response.build_error(reason)));
+            }
+            range.is_batch_expired(&key, parameters).then_some(Ok(true))
+        };
+        let mut cache = self.shared.expiry_ranges.lock().await;
+        // A restart of the network can reverse the blocks of an earlier range.
+        let finality = &self.shared.finality;
+        cache
+            .ranges
+            .retain(|range| !finality.is_reversed(range.finalization().header()));
+        if let Some(result) = cache.ranges.iter().find_map(judge_range) {
+            return result;
+        }
+        let overlaps =
+            |other: &RangeInclusive<u64>| first_ms <= *other.end() && *other.start() <= last_ms;
+        if cache.unprovable_ms.as_ref().is_some_and(overlaps) {
+            return Ok(false);
+        }
+        let (_, latest_ms) = finality.get_latest_block();
+        let download = self.find_range_proof(
+            RangeSubject::Feed(key.participant.get_feed()),
+            RangeStart::TimeMs(first_ms.saturating_sub(MARGIN_MS).max(min_start_ms)),
+            RangeEnd::TimeMs(last_ms.saturating_add(MARGIN_MS).min(latest_ms)),
+            MAX_RECEIPT_COUNT,
+        );
+        // This also holds if the submission cancels the download.
+        let previous_ms = cache.unprovable_ms.replace(first_ms..=last_ms);
+        let Ok(Ok(Some(proof))) = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await else {
+            return Ok(false);
+        };
+        cache.unprovable_ms = previous_ms;
+        let result = judge_range(&proof.contents);
+        cache.ranges.push_front(proof.contents);
+        cache.ranges.truncate(MAX_RANGE_COUNT);
+        result.unwrap_or(Ok(false))
+    }
+}

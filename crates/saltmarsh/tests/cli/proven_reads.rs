@@ -1,0 +1,331 @@
+//! Statements, past balances and expiries from one untrusted server.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::{Request, Response};
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_api::{StatementQuery, StatementResponse};
+use saltmarsh_client::*;
+use saltmarsh_types::testing::{build_batch_id, build_transfer};
+use saltmarsh_types::{Decode, Encode, ProtocolVersion, RangePage, RangeProof, RangeSubject};
+
+use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
+use crate::sdk::load_participant;
+use crate::support::{INITIAL_BALANCE, Network, TIMEOUT, wait_until};
+use crate::version_5::start_version_5_network;
+
+const ACCOUNT: AccountId = AccountId(0);
+
+/// Returns a client of validator 0 alone, which requires f + 1 validators for an expiry without a proof.
+async fn connect_to_one_server<F: Future<Output = ProxyResult> + Send + 'static>(
+    network: &Network,
+    submit_timeout: Duration,
+    forward: impl Fn(String, Request<Incoming>) -> F + Clone + Send + 'static,
+) -> Client {
+    let genesis = network.generated.genesis.clone();
+    let url = genesis.validator_set().members()[0].api_url.clone();
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let mut options = ClientOptions::from_file(&file).unwrap();
+    options.endpoints.truncate(1);
+    options.submit_timeout = submit_timeout;
+    options.endpoints[0].url =
+        Some(start_proxy(move |request| forward(url.clone(), request)).await);
+    Client::new(genesis, options).unwrap()
+}
+
+/// Sends a debit, a rejection, a payment to itself, one between other accounts and a credit. Returns the first receipt.
+async fn send_mixed_batch(bank: &Participant) -> TransferReceipt {
+    let transfers = [
+        (0, 250, 7),
+        (0, 250, u64::MAX),
+        (0, 0, 3),
+        (1, 2, 1),
+        (1, 0, 2),
+    ];
+    let transfers = transfers.map(|(payer, payee, amount)| build_transfer(payer, payee, amount));
+    bank.send_transfers(&transfers).await.remove(0).unwrap()
+}
+
+async fn get_checkpoint_height(client: &Client) -> Height {
+    let block = client.get_block(api::BlockSelector::Latest, false).await;
+    block.unwrap().header.checkpoint_height
+}
+
+async fn wait_for_checkpoint(client: &Client, min_height: Height) {
+    let runtime = tokio::runtime::Handle::current();
+    let is_reached = || runtime.block_on(get_checkpoint_height(client)) >= min_height;
+    tokio::task::block_in_place(|| wait_until(is_reached));
+}
+
+/// Compares the statement with the one that the validator computes without proofs.
+async fn check_statement(network: &Network, client: &Client, query: StatementQuery) {
+    let actual = client.get_statement(ACCOUNT, query).await.unwrap();
+    let query = StatementQuery {
+        to_height: (query.to_height).or(query.to_time_ms.is_none().then_some(actual.to_height)),
+        ..query
+    };
+    let trusting = load_participant(network, 0)
+        .client()
+        .pin_validator(ValidatorId(0));
+    let expected = StatementResponse {
+        finalized_height: actual.finalized_height,
+        ..trusting.get_statement(ACCOUNT, query).await.unwrap()
+    };
+    assert_eq!(actual, expected, "{query:?}");
+}
+
+/// Checks each range that starts and ends at or after one of `heights`, including the empty ones.
+async fn check_ranges(network: &Network, client: &Client, heights: &[Height]) {
+    for &first in heights {
+        for &last in heights.iter().filter(|&&last| last >= first) {
+            for from_height in [first, first.next()] {
+                let query = StatementQuery {
+                    from_height: Some(from_height),
+                    to_height: Some(last),
+                    ..StatementQuery::default()
+                };
+                check_statement(network, client, query).await;
+            }
+        }
+    }
+}
+
+fn start_network_with_rare_checkpoints(version: ProtocolVersion) -> Network {
+    let mut network = Network::generate(1, |spec| {
+        spec.protocol_version = version;
+        spec.parameters.checkpoint_interval_blocks = 64;
+    });
+    network.start_validators();
+    network
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_and_past_balances_use_no_unproven_page() {
+    let network = start_network_with_rare_checkpoints(ProtocolVersion::V5);
+    let (bank, feed_count) = (load_participant(&network, 0), Arc::new(AtomicUsize::new(0)));
+    let counter = feed_count.clone();
+    let forward = move |url, mut request: Request<Incoming>| {
+        let target = request.uri().path_and_query().unwrap().to_string();
+        counter.fetch_add(
+            target.starts_with("/v1/proofs/feeds").into(),
+            Ordering::Relaxed,
+        );
+        // The unproven statement is that of another account, and each proven page has two receipts.
+        let target = target.replace("/accounts/0/statement", "/accounts/1/statement");
+        *request.uri_mut() = target.replace("limit=10000", "limit=2").parse().unwrap();
+        forward_request(url, request, false)
+    };
+    let client = connect_to_one_server(&network, TIMEOUT, forward).await;
+    let old = [send_mixed_batch(&bank).await, send_mixed_batch(&bank).await];
+    wait_for_checkpoint(bank.client(), old[1].cursor.height).await;
+    let checkpoint_height = get_checkpoint_height(bank.client()).await;
+    let new = [send_mixed_batch(&bank).await, send_mixed_batch(&bank).await];
+    let [old_heights, new_heights] = [old, new].map(|pair| pair.map(|own| own.cursor.height));
+    client.raise_min_height(new_heights[1]);
+    check_ranges(&network, &client, &new_heights).await;
+    check_statement(&network, &client, StatementQuery::default()).await;
+    assert!(
+        feed_count.load(Ordering::Relaxed) > 0,
+        "no range ended after the checkpoint"
+    );
+    let heights = [
+        Height(0),
+        old_heights[0],
+        old_heights[1],
+        checkpoint_height,
+        new_heights[1],
+    ];
+    check_ranges(&network, &client, &heights).await;
+    for (from_time_ms, to_time_ms) in [
+        (0, 1),
+        (0, old[1].timestamp_ms),
+        (old[1].timestamp_ms, old[1].timestamp_ms),
+        (old[0].timestamp_ms + 1, new[0].timestamp_ms + 1),
+    ] {
+        let query = StatementQuery {
+            from_time_ms: Some(from_time_ms),
+            to_time_ms: Some(to_time_ms),
+            ..StatementQuery::default()
+        };
+        check_statement(&network, &client, query).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_joins_proofs_with_earlier_versions_and_with_the_end_of_a_busy_feed() {
+    let network = start_network_with_rare_checkpoints(ProtocolVersion::V4);
+    let bank = load_participant(&network, 0);
+    let old_height = send_mixed_batch(&bank).await.cursor.height;
+    for arguments in [
+        "export validators",
+        "governance propose --protocol-version 5",
+        "governance approve proposal.json --administration-key administration/0.key",
+        "governance submit proposal.json approval-0.json",
+    ] {
+        network.run_command(arguments).assert_result(0, "");
+    }
+    let (new_height, client) = (send_mixed_batch(&bank).await.cursor.height, bank.client());
+    check_statement(&network, client, StatementQuery::default()).await;
+    wait_for_checkpoint(client, new_height).await;
+    let first_height = client.find_first_proven_cursor().unwrap().height;
+    let results = bank
+        .send_transfers(&vec![build_transfer(3, 4, 1); 11_000])
+        .await;
+    assert!(results.iter().all(Result::is_ok));
+    let last_height = send_mixed_batch(&bank).await.cursor.height;
+    check_statement(&network, client, StatementQuery::default()).await;
+    check_ranges(&network, client, &[last_height]).await;
+    check_ranges(
+        &network,
+        client,
+        &[old_height, first_height.previous(), new_height],
+    )
+    .await;
+    let statement = client
+        .get_statement(ACCOUNT, StatementQuery::default())
+        .await
+        .unwrap();
+    assert_eq!(
+        (statement.entries.len(), statement.closing_balance),
+        (9, INITIAL_BALANCE - 15)
+    );
+}
+
+/// Applies `edit` to each page of a range proof that has entries.
+async fn edit_pages(
+    url: String,
+    request: Request<Incoming>,
+    edit: fn(&mut RangePage),
+) -> ProxyResult {
+    let (mut head, body) = forward_request(url, request, false).await?.into_parts();
+    let mut body = body.collect().await?.to_bytes();
+    if let Ok(mut page) = RangePage::from_bytes(body.clone())
+        && page.entries.len() > 1
+    {
+        edit(&mut page);
+        body = page.to_bytes().into();
+        head.headers.remove(http::header::CONTENT_LENGTH);
+    }
+    Ok(Response::from_parts(head, Full::new(body)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_that_omits_reorders_forges_or_withholds_a_statement_is_replaced() {
+    let network = start_version_5_network(4, 60_000);
+    let bank = load_participant(&network, 0);
+    let _ = send_mixed_batch(&bank).await;
+    let to_height = send_mixed_batch(&bank).await.cursor.height;
+    wait_for_checkpoint(bank.client(), to_height).await;
+    let query = StatementQuery {
+        to_height: Some(to_height),
+        ..StatementQuery::default()
+    };
+    let edits: [fn(&mut RangePage); 4] = [
+        |page| _ = page.entries.remove(0),
+        |page| page.entries.reverse(),
+        |page| page.entries[0].entries.items[0].item.account_value.balance += 1,
+        |page| page.subject = RangeSubject::Account(AccountId(1)),
+    ];
+    for edit in edits {
+        let forward = move |url, request| edit_pages(url, request, edit);
+        let participant = connect_through_handler(&network, 2, forward).await;
+        let (start, end) = (
+            RangeStart::Cursor(Cursor::default()),
+            RangeEnd::Height(to_height),
+        );
+        let pinned = participant.client().pin_validator(ValidatorId(0));
+        let result = pinned
+            .get_range_proof(RangeSubject::Account(ACCOUNT), start, end)
+            .await;
+        assert!(matches!(result, Err(ClientError::InvalidResponse { .. })));
+        check_statement(&network, participant.client(), query).await;
+    }
+    let withhold = |url, request: Request<Incoming>| async {
+        if request.uri().path().starts_with("/v1/proofs/statements") {
+            std::future::pending().await
+        }
+        forward_request(url, request, false).await
+    };
+    let participant = connect_through_handler(&network, 2, withhold).await;
+    check_statement(&network, participant.client(), query).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_server_proves_expiries_and_cannot_invent_one() {
+    let network = start_version_5_network(4, 3000);
+    let executed = send_mixed_batch(&load_participant(&network, 0))
+        .await
+        .batch_key;
+    let build_key = |index| BatchKey {
+        id: build_batch_id(executed.id.timestamp_ms(), index),
+        ..executed
+    };
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let (counter, absent) = (request_count.clone(), build_key(0));
+    // The status of the executed batch is that of one which has expired.
+    let forward = move |url, mut request: Request<Incoming>| {
+        let target = request.uri().path_and_query().unwrap().to_string();
+        counter.fetch_add(
+            target.starts_with("/v1/proofs/feeds").into(),
+            Ordering::Relaxed,
+        );
+        let target = target.replace(&executed.id.to_string(), &absent.id.to_string());
+        *request.uri_mut() = target.parse().unwrap();
+        forward_request(url, request, false)
+    };
+    let client = connect_to_one_server(&network, TIMEOUT, forward.clone()).await;
+    let keys = (0..100).map(build_key);
+    let results = keys.clone().map(|key| client.wait_for_batch(key));
+    for (result, key) in futures_util::future::join_all(results)
+        .await
+        .into_iter()
+        .zip(keys)
+    {
+        assert_eq!(result, Err(SubmitError::Expired(key)));
+    }
+    assert_eq!(
+        request_count.load(Ordering::Relaxed),
+        2,
+        "the batches share one range"
+    );
+
+    let client = connect_to_one_server(&network, Duration::from_secs(5), forward).await;
+    let error = client.wait_for_batch(executed).await.unwrap_err();
+    assert!(matches!(error, SubmitError::Unresolved { .. }), "{error}");
+    assert!(error.to_string().contains("is of the batch"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn head_has_other_siblings_in_each_idle_block() {
+    let mut network = Network::generate(1, |spec| spec.participant_count = 40);
+    network.start_validators();
+    let (client, mut heads) = (load_participant(&network, 0).client().clone(), Vec::new());
+    while heads.len() < 2 {
+        let height = heads
+            .last()
+            .map_or(Height(1), |(height, _): &(Height, _)| height.next());
+        let (start, end) = (
+            RangeStart::Cursor(Cursor::default()),
+            RangeEnd::Height(height),
+        );
+        let proof = client
+            .get_range_proof(RangeSubject::Feed(ParticipantId(0)), start, end)
+            .await;
+        let head = RangeProof::from_bytes(proof.unwrap().file)
+            .unwrap()
+            .pages
+            .remove(0)
+            .head
+            .unwrap();
+        heads.push((
+            head.height,
+            [head.head.neighbors, head.head.siblings].concat(),
+        ));
+    }
+    let (first, second) = (&heads[0].1, &heads[1].1);
+    assert!(!first.is_empty() && first.iter().all(|sibling| !second.contains(sibling)));
+}
