@@ -1,24 +1,25 @@
 //! Blocking access to a directory or an S3-compatible bucket.
 
+mod bucket;
+
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientOptions, GetOptions, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectStoreExt};
 use saltmarsh_storage::{INCARNATION_PREFIX, ObjectStore, StorageError, create_private_directory};
 use saltmarsh_types::NetworkId;
-use serde::Deserialize;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use self::bucket::{Bucket, BucketSettings};
 use crate::config::{ArchiveConfig, ArchiveLocation};
 use crate::error::{IoContext, NodeError, Result};
 
@@ -27,21 +28,17 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_MS: u64 = 256;
 /// A listing of the root takes one request per 1,000 windows.
 const ROOT_LISTING_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_RETRY_COUNT: usize = 3;
 /// File operations and name lookups continue after their request's timeout, and each holds a descriptor.
 const MAX_BLOCKING_THREADS: usize = 64;
-const MAX_IDLE_CONNECTIONS: usize = 64;
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Credentials {
-    access_key_id: String,
-    secret_access_key: String,
+enum Backend {
+    Directory(Arc<LocalFileSystem>),
+    Bucket(Bucket),
 }
 
 /// The objects of one network. Its methods panic on a thread of an asynchronous runtime.
 pub struct ArchiveStore {
-    backend: Box<dyn object_store::ObjectStore>,
+    backend: Backend,
     /// The absolute directory, or the endpoint and the URL.
     location: String,
     prefix: Path,
@@ -70,15 +67,13 @@ impl ArchiveStore {
     /// Sends no request, so it succeeds while the store is unavailable.
     pub fn open(config: &ArchiveConfig, network_id: &NetworkId) -> Result<Self> {
         let build_error = |reason| NodeError::Config(format!("archive.location: {reason}"));
-        let (backend, prefix, directory): (Box<dyn object_store::ObjectStore>, _, _) = match config
-            .parse_location()?
-        {
+        let (backend, prefix, directory) = match config.parse_location()? {
             ArchiveLocation::Directory(root) => {
                 let directory = root.join(network_id.to_string());
                 let directory = resolve_directory(&directory).add_file_context("resolve", root)?;
                 let backend = LocalFileSystem::new().with_fsync(true);
                 (
-                    Box::new(backend),
+                    Backend::Directory(Arc::new(backend)),
                     Path::from_absolute_path(&directory),
                     Some(directory),
                 )
@@ -89,36 +84,14 @@ impl ArchiveStore {
                 endpoint,
                 credentials_file,
             } => {
-                let credentials = read_credentials(credentials_file)?;
-                let mut options =
-                    ClientOptions::new().with_pool_max_idle_per_host(MAX_IDLE_CONNECTIONS);
-                if endpoint.starts_with("http:") {
-                    // Only an explicit proxy disables those of the environment, which would receive
-                    // the payments in cleartext. This one excludes every permitted endpoint.
-                    options = options
-                        .with_allow_http(true)
-                        .with_no_system_certificates(true)
-                        .with_proxy_url(endpoint)
-                        .with_proxy_excludes("localhost,127.0.0.0/8,::1");
-                }
-                // With explicit keys, the library contacts no credential or metadata service.
-                let backend = AmazonS3Builder::new()
-                    .with_bucket_name(name)
-                    .with_endpoint(endpoint)
-                    .with_region(config.region.as_deref().unwrap_or("us-east-1"))
-                    .with_access_key_id(credentials.access_key_id)
-                    .with_secret_access_key(credentials.secret_access_key)
-                    // A bucket with a default retention of Object Lock refuses uploads without one.
-                    .with_checksum_algorithm(Checksum::SHA256)
-                    .with_client_options(options.with_timeout_disabled())
-                    .with_retry(RetryConfig {
-                        max_retries: MAX_RETRY_COUNT,
-                        ..RetryConfig::default()
-                    })
-                    .build()
-                    .map_err(|error| build_error(describe_client_error(&error)))?;
+                let bucket = Bucket::open(BucketSettings {
+                    name: name.to_owned(),
+                    endpoint: endpoint.to_owned(),
+                    region: config.region.clone(),
+                    credentials_file: credentials_file.to_owned(),
+                })?;
                 (
-                    Box::new(backend),
+                    Backend::Bucket(bucket),
                     Path::parse(format!("{prefix}/{network_id}")),
                     None,
                 )
@@ -151,6 +124,15 @@ impl ArchiveStore {
     /// Makes every current and later request fail.
     pub(crate) fn close(&self) {
         self.is_closed.send_replace(true);
+    }
+
+    fn get_backend(&self) -> Arc<dyn object_store::ObjectStore> {
+        match &self.backend {
+            Backend::Directory(directory) => directory.clone(),
+            Backend::Bucket(bucket) => {
+                bucket.get_client(self.failure_count.load(Ordering::Relaxed))
+            }
+        }
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -206,27 +188,8 @@ impl ArchiveStore {
     }
 }
 
-/// The library's message for missing root certificates is only "builder error".
-fn describe_client_error(error: &(dyn Error + 'static)) -> String {
-    let cause = std::iter::successors(Some(error), |&error| error.source()).last();
-    format!(
-        "{error}: {}; an https endpoint needs the system's root certificates, or a PEM file with them in SSL_CERT_FILE",
-        cause.unwrap_or(error)
-    )
-}
-
 fn compute_timeout(size_bytes: usize) -> Duration {
     BASE_TIMEOUT + Duration::from_millis(size_bytes as u64 / MIN_BYTES_PER_MS)
-}
-
-fn read_credentials(path: &std::path::Path) -> Result<Credentials> {
-    // A parser's message could quote the secret.
-    toml::from_str(&saltmarsh_api::files::read_secret_file(path)?).map_err(|_| {
-        NodeError::from_invalid_file(
-            path,
-            "expected TOML with the strings access_key_id and secret_access_key",
-        )
-    })
 }
 
 impl ObjectStore for ArchiveStore {
@@ -234,7 +197,10 @@ impl ObjectStore for ArchiveStore {
         let length = (offsets.end - offsets.start) as usize;
         let contents = self.run_request(name, compute_timeout(length), async {
             let options = GetOptions::new().with_range(Some(offsets));
-            let response = self.backend.get_opts(&self.get_path(name), options).await?;
+            let response = self
+                .get_backend()
+                .get_opts(&self.get_path(name), options)
+                .await?;
             if self.directory.is_some() {
                 return response.bytes().await;
             }
@@ -270,7 +236,10 @@ impl ObjectStore for ArchiveStore {
         let (path, timeout) = (self.get_path(name), compute_timeout(contents.len()));
         self.run_request(name, timeout, async {
             self.prepare_directory(true).await?;
-            self.backend.put(&path, contents.into()).await.map(drop)
+            self.get_backend()
+                .put(&path, contents.into())
+                .await
+                .map(drop)
         })
     }
 
@@ -283,7 +252,7 @@ impl ObjectStore for ArchiveStore {
         let path = self.get_path(directory);
         let listing = self.run_request(directory, timeout, async {
             self.prepare_directory(false).await?;
-            self.backend.list_with_delimiter(Some(&path)).await
+            self.get_backend().list_with_delimiter(Some(&path)).await
         })?;
         let objects = listing.objects.into_iter();
         let directories = listing.common_prefixes.into_iter().map(|path| (path, 0));

@@ -1,7 +1,8 @@
-//! A running client follows the replacement of its token and CA files.
+//! Running clients and validators follow the replacement of their credential files.
 
 use std::fs;
-use std::net::Ipv4Addr;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, TcpListener};
 
 use saltmarsh_api::files::{ClientFile, write_secret_file};
 use saltmarsh_client::{AccountId, Client, ValidatorId};
@@ -61,4 +62,44 @@ fn running_client_uses_replaced_token_and_ca_files() {
     wait_for_error("invalid peer certificate");
     fs::write(ca_file, certificates).unwrap();
     wait_until(|| read_account().is_ok());
+}
+
+#[test]
+fn running_validator_uses_replaced_archive_credentials() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let mut network = Network::generate(1, |spec| {
+        let section = format!(
+            "location = 's3://history'\nendpoint = '{endpoint}'\ncredentials_file = 'archive.toml'"
+        );
+        spec.node_config.archive = Some(toml::from_str(&section).unwrap());
+    });
+    let path = network
+        .generated
+        .layout
+        .get_validator_directory(0)
+        .join("archive.toml");
+    let write_credentials = |key_id: &str| {
+        let _ = fs::remove_file(&path);
+        let contents = format!("access_key_id = '{key_id}'\nsecret_access_key = 'secret'");
+        write_secret_file(&path, contents.as_bytes()).unwrap();
+    };
+    listener.set_nonblocking(true).unwrap();
+    // The bucket refuses each request, so the validator repeats it.
+    let wait_for_request = |key_id: &str| {
+        wait_until(|| {
+            let Ok((mut socket, _)) = listener.accept() else {
+                return false;
+            };
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let _ = socket.write_all(b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\n\r\n");
+            head.contains(&format!("Credential={key_id}/"))
+        });
+    };
+    write_credentials("first");
+    network.start_validators();
+    wait_for_request("first");
+    write_credentials("second");
+    wait_for_request("second");
 }
