@@ -3,7 +3,17 @@ from typing import final
 from uuid import UUID
 
 from .errors import SaltmarshError
-from .models import AccountStatus, FeedEntry, FilePath, Outcome, PaymentReceipt, Signer, Transfer
+from .models import (
+    AccountStatus,
+    FeedEntry,
+    FilePath,
+    HoldOutcome,
+    Outcome,
+    PaymentReceipt,
+    Receipt,
+    Signer,
+    Transfer,
+)
 
 __all__ = [
     "Client",
@@ -76,7 +86,7 @@ class Client:
     def export_chain(self) -> bytes: ...
     def open_feed(
         self,
-        filter: tuple[int | None, int | None, bool, bool],
+        filter: tuple[int | None, int | None, bool, bool, bool],
         reference: UUID | str | None,
         original_reference: UUID | str | None,
     ) -> Feed: ...
@@ -96,6 +106,10 @@ class Participant:
     def send_transfers(
         self, transfers: Iterable[Transfer]
     ) -> list[tuple[str, int, int, list[Outcome]] | tuple[SaltmarshError, int]]: ...
+    def send_hold(self, transfer: Transfer, timeout_s: float) -> tuple[Receipt, str]: ...
+    def wait_for_hold(self, cursor: str) -> HoldOutcome: ...
+    def list_incoming_holds(self) -> tuple[list[FeedEntry], str]: ...
+    def resolve_hold(self, cursor: str, transfer: Transfer, reason: str | None) -> HoldOutcome: ...
     def register_participant(self, name: str, public_key: str) -> int: ...
     def open_accounts(self, owner: int, account_count: int) -> int: ...
     def rotate_own_key(self, new_key: FilePath | Signer) -> None: ...

@@ -265,14 +265,16 @@ class Client:
         reference: UUID | str | None = None,
         original_reference: UUID | str | None = None,
         include_rejected: bool = False,
+        include_holds: bool = False,
         confirm_completeness: bool = False,
     ) -> Feed:
         """Return the transfers from `cursor` that match all the given filters.
 
+        `include_holds` adds the outcomes "held" and "hold_rejected", which move no funds.
         It merges the feeds of f + 1 validators, so that none can omit an entry. If fewer are
         configured or running, it merges those, or with `confirm_completeness` raises an error.
         """
-        options = (participant, account, include_rejected, confirm_completeness)
+        options = (participant, account, include_rejected, include_holds, confirm_completeness)
         return Feed(
             cursor, self._native.open_feed(options, reference, original_reference).read_page
         )

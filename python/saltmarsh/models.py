@@ -68,6 +68,8 @@ class Transfer(NamedTuple):
     """The reference of the payment that this one returns."""
     is_linked: bool = False
     """Whether it settles only together with the next transfer."""
+    is_hold: bool = False
+    """Whether it only reserves the amount, until the payee's bank accepts it."""
 
 
 class Receipt(NamedTuple):
@@ -81,6 +83,15 @@ class Receipt(NamedTuple):
     timestamp_ms: int
 
 
+class HoldOutcome(NamedTuple):
+    """How a hold has ended: "settled", "hold_rejected" or, after its expiry, "deadline_passed"."""
+
+    outcome: Outcome
+    resolution: Receipt | None
+    """The receipt of the payee's bank. An expired hold has none."""
+    rejection_reason: str | None
+
+
 class PaymentReceipt(NamedTuple):
     """The final result of a payment through the outbox. `transfer.reference` is a UUID."""
 
@@ -88,6 +99,8 @@ class PaymentReceipt(NamedTuple):
     receipt: Receipt
     is_repeated: bool
     """Whether an earlier call, process or host made the attempt."""
+    hold_outcome: HoldOutcome | None = None
+    """Only after a hold. `receipt` is then that of the hold, with the final outcome."""
 
     @property
     def outcome(self) -> Outcome:
@@ -126,6 +139,8 @@ class Account:
     finalized_height: int
     status: AccountStatus = "open"
     is_frozen: bool = False
+    held_amount: int = 0
+    """The part of `balance` that open holds reserve."""
 
 
 @dataclass(slots=True)
@@ -197,6 +212,10 @@ class FeedEntry:
     message_digest: str | None = field(default=None, kw_only=True)
     original_reference: UUID | None = field(default=None, kw_only=True)
     is_linked: bool = field(default=False, kw_only=True)
+    is_hold: bool = field(default=False, kw_only=True)
+    hold_cursor: str | None = field(default=None, kw_only=True)
+    """Only in a resolution, which repeats that hold's transfer. The payee's bank has signed it."""
+    rejection_reason: str | None = field(default=None, kw_only=True)
 
 
 @dataclass(slots=True)
@@ -238,6 +257,8 @@ class ProvenReceipt:
     batch_digest: str | None
     index: int
     transfer: Transfer | None
+    hold_cursor: str | None = None
+    rejection_reason: str | None = None
 
 
 @dataclass(slots=True)

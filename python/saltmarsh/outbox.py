@@ -57,6 +57,7 @@ class Outbox:
 
         A reference's result is its settled attempt, or else its latest rejection. Repeating a call
         is safe after every error. Cancelling it does not cancel the payment.
+        While the reference has an open hold, the call waits for its outcome.
         With `payee_institution`, `Client.confirm_payee` must succeed first. `allow_duplicate` pays
         although an equal transfer without a reference precedes protocol version 3.
         """

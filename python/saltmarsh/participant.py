@@ -8,7 +8,17 @@ from uuid import UUID
 from . import _native
 from .client import Client
 from .errors import IncompleteError, SaltmarshError
-from .models import AUTHORITY, ISSUANCE_ACCOUNT, AccountStatus, FilePath, Receipt, Signer, Transfer
+from .models import (
+    AUTHORITY,
+    ISSUANCE_ACCOUNT,
+    AccountStatus,
+    FeedEntry,
+    FilePath,
+    HoldOutcome,
+    Receipt,
+    Signer,
+    Transfer,
+)
 from .offline import Batch
 
 
@@ -80,6 +90,41 @@ class Participant:
             incomplete.results = results
             raise incomplete from first_error
         return cast(list[Receipt], results)
+
+    def send_hold(self, transfer: Transfer, timeout_s: float) -> tuple[Receipt, str]:
+        """Reserve the amount of `transfer`, which needs a reference, for `timeout_s`.
+
+        Return the receipt and its cursor. If the outcome is "held", `wait_for_hold` takes that.
+        """
+        return self._native.send_hold(transfer, timeout_s)
+
+    def wait_for_hold(self, cursor: str) -> HoldOutcome:
+        """Wait until this participant's feed proves how the hold at `cursor` has ended."""
+        return self._native.wait_for_hold(cursor)
+
+    def list_incoming_holds(self) -> tuple[list[FeedEntry], str]:
+        """Return the open holds that other participants have sent to this one, and a cursor.
+
+        From that cursor, a feed with `include_holds` has the later ones.
+        """
+        return self._native.list_incoming_holds()
+
+    def accept_hold(self, hold: FeedEntry) -> HoldOutcome:
+        """Accept `hold`, and return how it has ended. It may have expired, so check the outcome.
+
+        Repeating the call is safe. After `OperationRejectedError`, it has not closed the hold.
+        """
+        return self._resolve_hold(hold, None)
+
+    def reject_hold(self, hold: FeedEntry, reason: str) -> HoldOutcome:
+        """Like `accept_hold`. `reason` has four capital letters or digits, such as "AC04"."""
+        if not isinstance(reason, str):
+            raise TypeError(f"reason must be a str, not {reason!r}")
+        return self._resolve_hold(hold, reason)
+
+    def _resolve_hold(self, hold: FeedEntry, reason: str | None) -> HoldOutcome:
+        transfer = Transfer(*(getattr(hold, name) for name in Transfer._fields))
+        return self._native.resolve_hold(hold.cursor, transfer, reason)
 
     def issue_funds(self, account: int, amount: int, reference: UUID | None = None) -> Receipt:
         """Create `amount` minor units in `account`. Only the authority may do this."""

@@ -35,7 +35,7 @@ pub struct Client {
     pub executor: Arc<Executor>,
 }
 
-fn convert_timeout(name: &str, timeout_s: f64) -> PyResult<Duration> {
+pub fn convert_timeout(name: &str, timeout_s: f64) -> PyResult<Duration> {
     if timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT_S {
         return Ok(Duration::from_secs_f64(timeout_s));
     }
@@ -305,11 +305,11 @@ impl Client {
     /// `filter` has the remaining fields of `FeedOptions`.
     fn open_feed(
         &self,
-        filter: (Option<u32>, Option<u32>, bool, bool),
+        filter: (Option<u32>, Option<u32>, bool, bool, bool),
         reference: Option<&Bound<'_, PyAny>>,
         original_reference: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Feed> {
-        let (participant, account, include_rejected, confirm_completeness) = filter;
+        let (participant, account, include_rejected, include_holds, confirm_completeness) = filter;
         let options = FeedOptions {
             participant: participant.map(ParticipantId),
             account: account.map(AccountId),
@@ -320,6 +320,7 @@ impl Client {
                 .map(|value| extract_reference(value, "original_reference"))
                 .transpose()?,
             include_rejected,
+            include_holds,
             confirm_completeness,
             ..FeedOptions::default()
         };

@@ -103,9 +103,9 @@ fn split_transfer<'py>(
     let ((payer, payee, amount, reference), options) = if item.len().map_err(build_error)? == 4 {
         (item.extract().map_err(build_error)?, TransferOptions::NONE)
     } else {
-        let (payer, payee, amount, reference, deadline, digest, original, is_linked) =
+        let (payer, payee, amount, reference, deadline, digest, original, is_linked, is_hold) =
             item.extract().map_err(build_error)?;
-        let options = extract_options([&deadline, &digest, &original, &is_linked], name)?;
+        let options = extract_options([&deadline, &digest, &original, &is_linked, &is_hold], name)?;
         ((payer, payee, amount, reference), options)
     };
     let transfer = Transfer {
@@ -119,7 +119,13 @@ fn split_transfer<'py>(
 }
 
 fn extract_options(
-    [deadline_ms, message_digest, original_reference, is_linked]: [&Bound<'_, PyAny>; 4],
+    [
+        deadline_ms,
+        message_digest,
+        original_reference,
+        is_linked,
+        is_hold,
+    ]: [&Bound<'_, PyAny>; 5],
     name: Arguments<'_>,
 ) -> PyResult<TransferOptions> {
     let mut options = TransferOptions::NONE;
@@ -134,11 +140,13 @@ fn extract_options(
         let name = format!("{name}.original_reference");
         options.original_reference = Some(extract_reference(original_reference, &name)?);
     }
-    options.is_linked = is_linked.extract().map_err(|_| {
-        PyTypeError::new_err(format!(
-            "{name}.is_linked must be a bool, not {is_linked:?}"
-        ))
-    })?;
+    let extract_flag = |value: &Bound<'_, PyAny>, field| {
+        let build_error =
+            |_| PyTypeError::new_err(format!("{name}.{field} must be a bool, not {value:?}"));
+        value.extract().map_err(build_error)
+    };
+    options.is_linked = extract_flag(is_linked, "is_linked")?;
+    options.is_hold = extract_flag(is_hold, "is_hold")?;
     Ok(options)
 }
 

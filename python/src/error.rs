@@ -45,6 +45,7 @@ impl IntoException for ClientError {
             Self::Timeout { .. } => "timeout",
             Self::Unconfirmed { .. } | Self::UnknownEpoch { .. } => "unconfirmed",
             Self::BlockTimeAhead { .. } => "block_time_ahead",
+            Self::NoHold(_) => "no_hold",
             Self::TooManyMatches(_) => "too_many_matches",
             Self::UnknownAccount(_) => {
                 return build_exception("PayeeError", "account_not_found", self, None);
@@ -82,7 +83,7 @@ impl IntoException for OutboxError {
                 ("UnresolvedError", "unresolved", Some(key))
             }
             Self::Submit(cause) => return cause.into_exception(),
-            Self::NilReference | Self::InvalidGroup(_) => {
+            Self::NilReference | Self::InvalidGroup(_) | Self::InvalidHold(_) => {
                 return pyo3::exceptions::PyValueError::new_err(self.to_string());
             }
             Self::Conflict { receipt, .. } => (
@@ -115,9 +116,9 @@ impl IntoException for OutboxError {
             Self::OutdatedBatches { .. } => ("OutboxError", "outdated_batches", None),
             Self::Aborted(_) => ("OutboxError", "aborted", None),
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
-            Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } => {
-                ("UnresolvedError", "unresolved", Some(key))
-            }
+            Self::UnsignedRetry { key, .. }
+            | Self::OldBatch { key, .. }
+            | Self::UnresolvedHold { key, .. } => ("UnresolvedError", "unresolved", Some(key)),
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
             Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),

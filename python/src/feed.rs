@@ -141,6 +141,11 @@ fn create_entries<'py>(
             object.setattr(intern!(py, "message_digest"), digest)?;
             object.setattr(intern!(py, "original_reference"), original.transpose()?)?;
             object.setattr(intern!(py, "is_linked"), entry.is_linked)?;
+            object.setattr(intern!(py, "is_hold"), entry.is_hold)?;
+            let hold_cursor = entry.hold_cursor.map(|cursor| cursor.to_string());
+            object.setattr(intern!(py, "hold_cursor"), hold_cursor)?;
+            let reason = entry.rejection_reason.map(|reason| reason.to_string());
+            object.setattr(intern!(py, "rejection_reason"), reason)?;
             objects.push(object);
         }
     }

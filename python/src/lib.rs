@@ -11,6 +11,7 @@ mod keys;
 mod offline;
 mod outbox;
 mod participant;
+mod receipts;
 
 #[pyo3::pymodule]
 mod _native {

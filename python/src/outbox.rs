@@ -9,16 +9,15 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
 use saltmarsh_client::Height;
-use saltmarsh_client::outbox::{OutboxOptions, PaymentReceipt, PaymentRequest, PaymentResult};
+use saltmarsh_client::outbox::{OutboxOptions, PaymentRequest, PaymentResult};
 
 use crate::convert::{extract_payment, extract_reference, parse_argument};
 use crate::error::IntoException;
 use crate::executor::Executor;
-use crate::feed::build_uuid_factory;
 use crate::keys::extract_signer;
 use crate::participant::Participant;
+use crate::receipts::ReceiptFactory;
 
 /// A block finalizes hundreds of payments at once. The callers that have waited longest resume after
 /// this many conversions, instead of after all of them.
@@ -28,46 +27,6 @@ const MAX_RESULTS_PER_CALLBACK: usize = 32;
 enum ResultObject<'py> {
     Final(Bound<'py, PyAny>),
     Failed(PyErr),
-}
-
-/// Creates `saltmarsh.PaymentReceipt` objects as `NamedTuple._make` does, without running Python code.
-fn build_receipt_factory<'py>(
-    py: Python<'py>,
-) -> PyResult<impl Fn(PaymentReceipt) -> PyResult<Bound<'py, PyAny>>> {
-    let (models, create_uuid) = (py.import("saltmarsh.models")?, build_uuid_factory(py)?);
-    let create_tuple = py.get_type::<PyTuple>().getattr("__new__")?;
-    let transfer_class = models.getattr("Transfer")?;
-    let receipt_class = models.getattr("Receipt")?;
-    let result_class = models.getattr("PaymentReceipt")?;
-    Ok(move |paid: PaymentReceipt| {
-        let (payment, receipt) = (paid.payment, paid.receipt);
-        let reference = create_uuid(payment.reference.0.as_bytes())?;
-        let options = payment.options;
-        let original = options
-            .original_reference
-            .map(|reference| create_uuid(reference.0.as_bytes()));
-        let transfer_fields = (
-            payment.payer.0,
-            payment.payee.0,
-            payment.amount,
-            reference,
-            options.deadline_ms,
-            options.message_digest.map(|digest| digest.to_string()),
-            original.transpose()?,
-            options.is_linked,
-        );
-        let receipt_fields = (
-            receipt.outcome.to_string(),
-            receipt.batch_key.participant.0,
-            create_uuid(receipt.batch_key.id.as_bytes())?,
-            receipt.index,
-            receipt.cursor.height.0,
-            receipt.timestamp_ms,
-        );
-        let transfer = create_tuple.call1((&transfer_class, transfer_fields))?;
-        let receipt = create_tuple.call1((&receipt_class, receipt_fields))?;
-        create_tuple.call1((&result_class, (transfer, receipt, paid.is_repeated)))
-    })
 }
 
 fn build_request(
@@ -196,9 +155,12 @@ impl Outbox {
     }
 
     fn take_results<'py>(&self, py: Python<'py>) -> PyResult<Vec<(u64, ResultObject<'py>)>> {
-        let create_receipt = build_receipt_factory(py)?;
+        let factory = ReceiptFactory::new(py)?;
         let convert_result = |(request_id, result): (u64, PaymentResult)| match result {
-            Ok(paid) => Ok((request_id, ResultObject::Final(create_receipt(paid)?))),
+            Ok(paid) => Ok((
+                request_id,
+                ResultObject::Final(factory.create_payment_receipt(paid)?),
+            )),
             Err(error) => Ok((request_id, ResultObject::Failed(error.into_exception()))),
         };
         let results = self.queue.take_results()?;
@@ -214,7 +176,8 @@ impl Outbox {
         let receipts = self
             .executor
             .block_on(py, self.inner.find_payments(&references))?;
-        receipts[0].map(build_receipt_factory(py)?).transpose()
+        let create_receipt = |paid| ReceiptFactory::new(py)?.create_payment_receipt(paid);
+        receipts[0].map(create_receipt).transpose()
     }
 
     fn rotate_key(&self, py: Python<'_>, new_key: &Bound<'_, PyAny>) -> PyResult<()> {

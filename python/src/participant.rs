@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use saltmarsh_client::api::files::ClientFile;
-use saltmarsh_client::{AccountId, Height, Outcome, ParticipantId, SubmitError, TransferReceipt};
+use saltmarsh_client::{
+    AccountId, Height, Outcome, ParticipantId, Resolution, SubmitError, TransferReceipt,
+};
 
-use crate::client::Client;
-use crate::convert::{extract_transfers, parse_argument, parse_public_key};
+use crate::client::{Client, convert_timeout};
+use crate::convert::{extract_payment, extract_transfers, parse_argument, parse_public_key};
 use crate::error::{IntoException, build_config_error};
 use crate::executor::Executor;
+use crate::feed::convert_entries;
 use crate::keys::{SIGNER_INTERRUPT, extract_signer};
+use crate::receipts::ReceiptFactory;
 
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Participant {
@@ -108,6 +112,56 @@ impl Participant {
             _ => first == second,
         });
         Ok(groups.map(convert_group).collect())
+    }
+
+    fn send_hold<'py>(
+        &self,
+        py: Python<'py>,
+        transfer: &Bound<'py, PyAny>,
+        timeout_s: f64,
+    ) -> PyResult<(Bound<'py, PyAny>, String)> {
+        let hold = self.inner.send_hold(
+            extract_payment(transfer)?.into(),
+            convert_timeout("timeout_s", timeout_s)?,
+        );
+        let receipt = self.executor.block_on(py, hold)?;
+        Ok((
+            ReceiptFactory::new(py)?.create_receipt(receipt)?,
+            receipt.cursor.to_string(),
+        ))
+    }
+
+    fn wait_for_hold<'py>(&self, py: Python<'py>, cursor: &str) -> PyResult<Bound<'py, PyAny>> {
+        let wait = self.inner.wait_for_hold(parse_argument("cursor", cursor)?);
+        ReceiptFactory::new(py)?.create_hold_outcome(self.executor.block_on(py, wait)?)
+    }
+
+    fn list_incoming_holds<'py>(
+        &self,
+        py: Python<'py>,
+    ) -> PyResult<(Vec<Bound<'py, PyAny>>, String)> {
+        let (holds, cursor) = self
+            .executor
+            .block_on(py, self.inner.list_incoming_holds())?;
+        Ok((convert_entries(py, &holds)?, cursor.to_string()))
+    }
+
+    fn resolve_hold<'py>(
+        &self,
+        py: Python<'py>,
+        cursor: &str,
+        transfer: &Bound<'py, PyAny>,
+        reason: Option<&str>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let resolutions = [Resolution::new(
+            parse_argument("hold.cursor", cursor)?,
+            extract_payment(transfer)?.into(),
+            reason
+                .map(|text| parse_argument("reason", text))
+                .transpose()?,
+        )];
+        let request = async { self.inner.resolve_holds(&resolutions).await.remove(0) };
+        ReceiptFactory::new(py)?.create_hold_outcome(self.executor.block_on(py, request)?)
     }
 
     fn register_participant(&self, py: Python<'_>, name: &str, public_key: &str) -> PyResult<u32> {

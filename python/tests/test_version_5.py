@@ -1,4 +1,4 @@
-"""Deadlines, message digests, returns, linked groups and account restrictions."""
+"""Deadlines, message digests, returns, linked groups, account restrictions and holds."""
 
 import asyncio
 import hashlib
@@ -104,3 +104,41 @@ def test_an_earlier_protocol_version_refuses_options(bank):
         bank.send_transfer(Transfer(0, 250, 1, deadline_ms=2**60))
     with pytest.raises(ValueError, match="message_digest"):
         bank.send_transfer(Transfer(0, 250, 1, message_digest="abc"))
+
+
+def test_holds_are_accepted_rejected_or_expire(payer, network, tmp_path):
+    payee = Participant(network / "participants" / "1.toml")
+    _, cursor = payee.list_incoming_holds()
+    feed = payee.client.open_feed(cursor=cursor, participant=payee.id, include_holds=True)
+
+    async def pay_invoice():
+        deadline_ms = payer.client.compute_deadline_ms(55)
+        transfer = Transfer(10, 260, 7, "HOLD", deadline_ms, is_hold=True)
+        async with open_outbox(payer, tmp_path) as outbox:
+            payment = asyncio.create_task(outbox.send_payment(transfer))
+            hold = await asyncio.to_thread(next, feed)
+            assert payee.list_incoming_holds()[0] == [hold]
+            assert payer.client.get_account(10).held_amount == 7
+            with pytest.raises(TypeError, match="reason"):
+                payee.reject_hold(hold, None)
+            outcome = payee.reject_hold(hold, "AC04")
+            rejected = await payment
+            assert (rejected.outcome, rejected.hold_outcome) == ("hold_rejected", outcome)
+            resolution = next(feed)
+            assert (resolution.hold_cursor, resolution.rejection_reason) == (hold.cursor, "AC04")
+
+            payment = asyncio.create_task(outbox.retry_payment(transfer, rejected.receipt.batch_id))
+            hold = await asyncio.to_thread(next, feed)
+            outcome = payee.accept_hold(hold)
+            paid = await payment
+            assert (paid.outcome, paid.hold_outcome) == ("settled", outcome)
+            assert paid.transfer.is_hold and outcome.resolution.participant == payee.id
+            assert payer.wait_for_hold(hold.cursor) == outcome
+            with pytest.raises(ValueError, match="deadline_ms"):
+                await outbox.send_payment(Transfer(10, 260, 7, "OTHER", is_hold=True))
+
+    asyncio.run(pay_invoice())
+    receipt, cursor = payer.send_hold(Transfer(10, 260, 1, uuid4()), 3)
+    assert receipt.outcome == "held"
+    assert payee.wait_for_hold(cursor) == ("deadline_passed", None, None)
+    assert payer.client.get_balance(260) == BALANCE + 7

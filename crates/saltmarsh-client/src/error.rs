@@ -5,7 +5,8 @@ use std::time::Duration;
 use saltmarsh_api::files::FileError;
 use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS};
 use saltmarsh_types::{
-    AccountId, BatchKey, DecodeError, Height, Outcome, ParticipantId, Reference, ValidatorId,
+    AccountId, BatchKey, Cursor, DecodeError, Height, Outcome, ParticipantId, Reference,
+    ValidatorId,
 };
 
 use crate::Institution;
@@ -89,6 +90,8 @@ pub enum ClientError {
         "more than {MAX_BUNDLE_CLAIMS} transfers have reference {0}; read them from the feed with that filter"
     )]
     TooManyMatches(Reference),
+    #[error("the participant's feed has no receipt with the outcome held at cursor {0}")]
+    NoHold(Cursor),
     #[error("account {0} does not exist")]
     UnknownAccount(AccountId),
     #[error("account {account} belongs to participant {} ({:?}), not to {expected:?}", owner.participant, owner.name)]

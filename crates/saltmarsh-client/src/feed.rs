@@ -33,15 +33,17 @@ const IDLE_DELAY: Duration = Duration::from_millis(50);
 pub struct FeedOptions {
     /// The first position to return, inclusive.
     pub cursor: Cursor,
-    /// Matches transfers that this participant signed, and settled ones whose payer or payee it owns.
+    /// Matches transfers that this participant signed, and the payments and holds whose payer or payee it owns.
     pub participant: Option<ParticipantId>,
     /// Matches transfers with this payer or payee.
     pub account: Option<AccountId>,
     pub reference: Option<Reference>,
     /// Matches the returns of the payment with this reference.
     pub original_reference: Option<Reference>,
-    /// Only its signer and operators get a rejected transfer.
+    /// Adds every outcome other than `settled`. Only its signer and operators get a rejected transfer.
     pub include_rejected: bool,
+    /// Adds the outcomes `held` and `hold_rejected`, which move no funds.
+    pub include_holds: bool,
     /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
     /// `confirmation_count` validators, of which an honest one supplies every entry. If the client has
     /// fewer endpoints, or some are stopped, it merges the others, or with this option fails. See `journal/client-trust.md`.
@@ -179,7 +181,7 @@ impl Feed {
             participant: options.participant,
             account: options.account,
             include_rejected: options.include_rejected.then_some(true),
-            include_holds: None,
+            include_holds: options.include_holds.then_some(true),
             limit: Some(MAX_PAGE_ENTRIES),
             reference: options.reference,
             original_reference: options.original_reference,
@@ -271,7 +273,7 @@ impl Feed {
         }
         // A validator of release 0.4.0 also returns the rejections of other signers.
         entries.retain(|entry| {
-            entry.outcome.is_settled()
+            entry.outcome.is_shared()
                 || options
                     .participant
                     .is_none_or(|participant| participant == entry.participant)
@@ -315,7 +317,9 @@ fn matches_filters(options: &FeedOptions, entry: &FeedEntry) -> bool {
         && options
             .original_reference
             .is_none_or(|original| entry.original_reference == Some(original))
-        && (options.include_rejected || entry.outcome.is_settled())
+        && (entry.outcome.is_settled()
+            || options.include_rejected
+            || (options.include_holds && entry.outcome.is_shared()))
 }
 
 fn check_page(

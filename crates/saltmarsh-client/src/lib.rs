@@ -23,6 +23,7 @@ mod expiry;
 mod feed;
 mod finality;
 mod hedge;
+mod holds;
 pub mod keys;
 mod mailbox;
 mod message;
@@ -56,6 +57,7 @@ pub use client::Client;
 pub use credential_files::CredentialFiles;
 pub use error::{ClientError, ConfigError, SubmitError, TransportError};
 pub use feed::{Feed, FeedOptions};
+pub use holds::HoldOutcome;
 pub use keys::Signer;
 pub use message::{Request, Response};
 pub use observer::{Exchange, Observer};
@@ -69,8 +71,8 @@ pub use saltmarsh_api::{self as api, Cursor, Execution};
 pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
 pub use saltmarsh_types::{
     self as types, AccountId, AccountStatus, Batch, BatchId, BatchKey, Height, Outcome,
-    ParticipantId, Reference, Transfer, TransferOptions, ValidatorId, compute_message_digest,
-    derive_message_salt, link_transfers,
+    ParticipantId, Reference, RejectionReason, Resolution, Transfer, TransferOptions, ValidatorId,
+    compute_message_digest, derive_message_salt, link_transfers,
 };
 pub use search::FoundTransfers;
 pub use session_keys::SessionKeySource;

@@ -12,12 +12,13 @@ use saltmarsh_types::{
     ParticipantId, Reference, Transfer, build_possession_message, split_linked_groups,
 };
 
+use crate::holds::HoldWatcher;
 use crate::keys::{Passphrase, Signer, load_signer, read_passphrase_file, sign_and_verify};
 use crate::signer_runner::SignerRunner;
 use crate::{Client, ConfigError, SubmitError};
 
 /// A quarter of a block: the signature is 3% of the batch, and it fits beside other batches.
-const TRANSFERS_PER_BATCH: usize = 1000;
+pub(crate) const TRANSFERS_PER_BATCH: usize = 1000;
 /// Four full blocks, so that a leader has a full block while earlier ones are being finalized.
 const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// How often an operation is signed again after another one took the next unused number.
@@ -76,14 +77,17 @@ pub struct Participant {
     id: ParticipantId,
     signer: Arc<dyn Signer>,
     runner: Arc<SignerRunner>,
+    pub(crate) holds: HoldWatcher,
 }
 
 impl Participant {
     /// If `client` has no tokens, it opens its API sessions with `signer`.
     pub fn new(client: Client, id: ParticipantId, signer: impl Signer) -> Self {
         let signer: Arc<dyn Signer> = Arc::new(signer);
+        let client = client.with_session_key(id, signer.clone());
         Self {
-            client: client.with_session_key(id, signer.clone()),
+            holds: HoldWatcher::new(&client, id),
+            client,
             id,
             signer,
             runner: Arc::default(),
@@ -418,7 +422,7 @@ impl Participant {
 
     /// The chain's time can step ahead of a new ID, as it does after a long stall. The confirmation
     /// of that expiry updates the client's time, so a second ID is valid.
-    async fn send_content(
+    pub(crate) async fn send_content(
         &self,
         content: BatchContent,
     ) -> Result<(BatchKey, Execution), SubmitError> {

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::{
     ClaimRequest, Cursor, ErrorCode, FeedEntry, MAX_BUNDLE_CLAIMS, StatusResponse, paths,
 };
-use saltmarsh_types::{Height, ParticipantId, Reference, ValidatorId};
+use saltmarsh_types::{Height, Outcome, ParticipantId, Reference, ValidatorId};
 
 use crate::confirmation::{Confirmation, Demand};
 use crate::reads::SCAN_SERVICE_TIME;
@@ -34,6 +34,18 @@ impl FoundTransfers {
     pub fn has_settled_entry(&self) -> bool {
         self.entries.iter().any(|entry| entry.outcome.is_settled())
     }
+
+    /// Returns a hold without a closing resolution. It is open or has expired, which
+    /// [`Participant::wait_for_hold`](crate::Participant::wait_for_hold) decides.
+    pub fn find_unresolved_hold(&self) -> Option<&FeedEntry> {
+        let is_resolved = |cursor| {
+            self.entries
+                .iter()
+                .any(|entry| entry.hold_cursor == Some(cursor))
+        };
+        (self.entries.iter())
+            .find(|entry| entry.outcome == Outcome::Held && !is_resolved(entry.cursor))
+    }
 }
 
 /// Selects the transfers of a search. Only a selected transfer that has settled ends it early.
@@ -45,10 +57,11 @@ struct SearchKey {
 
 impl Client {
     /// Returns the final attempts of one payment, which are the transfers that `signer` has signed
-    /// with `reference`, and their proof.
+    /// with `reference` and the resolutions that closed them, and their proof.
     ///
     /// A result without a settled transfer covers the whole ledger, and `confirmation_count`
-    /// validators agree with it, unless the client is pinned. A pending transfer can still settle.
+    /// validators agree with it, unless the client is pinned. A pending transfer or an open
+    /// hold can still settle.
     ///
     /// # Errors
     /// Fails with `history_pruned` if a settled transfer could be in pruned blocks only.
@@ -185,10 +198,20 @@ impl Client {
         });
         let mut entries = Vec::new();
         while feed.cursor().height <= to_height {
-            let page = feed.next_page(false).await?.into_iter();
-            entries.extend(
-                page.filter(|entry| key.signer.is_none_or(|signer| entry.participant == signer)),
-            );
+            for entry in feed.next_page(false).await? {
+                // A resolution belongs to the payment of its hold, whoever has signed it.
+                let is_selected = match entry.hold_cursor {
+                    Some(cursor) => {
+                        entry.outcome.is_shared()
+                            && (key.signer.is_none()
+                                || entries
+                                    .binary_search_by_key(&cursor, |hold: &FeedEntry| hold.cursor)
+                                    .is_ok())
+                    }
+                    None => key.signer.is_none_or(|signer| entry.participant == signer),
+                };
+                entries.extend(is_selected.then_some(entry));
+            }
             if entries.len() > MAX_BUNDLE_CLAIMS {
                 return Err(ClientError::TooManyMatches(key.reference));
             }

@@ -184,6 +184,7 @@ pub fn get_attempt(result: PaymentResult) -> PaymentResult {
         }) => Ok(PaymentReceipt {
             payment: *existing,
             receipt,
+            hold_outcome: None,
             is_repeated: true,
         }),
         result => result,

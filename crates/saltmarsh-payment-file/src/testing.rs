@@ -28,6 +28,7 @@ pub fn build_receipt(
             timestamp_ms: 1000 * height,
             outcome,
         },
+        hold_outcome: None,
         is_repeated: true,
     }
 }

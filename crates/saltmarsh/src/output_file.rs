@@ -42,9 +42,14 @@ pub fn check_json_output<T: DeserializeOwned>(path: &Path) -> Result<()> {
     check_replacement(path, || read_json::<T>(path).is_ok())
 }
 
-pub fn write_proof_output(path: &Path, contents: &[u8]) -> Result<()> {
+/// A proof and a range proof can replace each other.
+pub fn check_proof_output(path: &Path) -> Result<()> {
     check_binary_output(path, FileKind::Proof)
-        .or_else(|_| check_binary_output(path, FileKind::RangeProof))?;
+        .or_else(|_| check_binary_output(path, FileKind::RangeProof))
+}
+
+pub fn write_proof_output(path: &Path, contents: &[u8]) -> Result<()> {
+    check_proof_output(path)?;
     write_private_file(path, contents)
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use saltmarsh_api::{FeedEntry, MAX_PAGE_ENTRIES, RangeQuery};
-use saltmarsh_types::{ParticipantId, RangeSubject, ValidatorId};
+use saltmarsh_types::{Cursor, ParticipantId, RangeSubject, ValidatorId, VerifiedRange};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -77,13 +77,31 @@ impl Feed {
         participant: ParticipantId,
         should_wait: bool,
     ) -> Result<(), ClientError> {
+        let page = self.read_proven_page(participant, self.options.cursor, should_wait);
+        let range = page.await?;
+        let entries = (range.receipts().iter())
+            .filter_map(|own| FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt));
+        self.buffer = entries
+            .filter(|entry| matches_filters(&self.options, entry))
+            .collect();
+        self.options.cursor = range.cursors().end;
+        Ok(())
+    }
+
+    /// Returns the unfiltered page at `cursor`, and leaves this feed's own cursor unchanged.
+    pub(crate) async fn read_proven_page(
+        &mut self,
+        participant: ParticipantId,
+        cursor: Cursor,
+        should_wait: bool,
+    ) -> Result<VerifiedRange, ClientError> {
         if should_wait {
             tokio::time::sleep_until(self.sources.next_request_at).await;
         }
         self.start_probe_if_due();
         // After a failure, the next request brings its own certificate.
         let is_catching_up = std::mem::take(&mut self.sources.is_catching_up);
-        let (client, cursor, started_at) = (&self.client, self.options.cursor, Instant::now());
+        let (client, started_at) = (&self.client, Instant::now());
         let latest = client.shared.finality.get_latest_finalization();
         let certified = latest.filter(|_| is_catching_up);
         let first_height = client.find_first_proven_cursor().map(|first| first.height);
@@ -133,13 +151,7 @@ impl Feed {
         if next_cursor == cursor && !should_wait {
             tokio::time::sleep(IDLE_DELAY).await;
         }
-        let entries = (range.receipts().iter())
-            .filter_map(|own| FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt));
-        self.buffer = entries
-            .filter(|entry| matches_filters(&self.options, entry))
-            .collect();
-        self.options.cursor = next_cursor;
-        Ok(())
+        Ok(range)
     }
 
     fn start_probe_if_due(&mut self) {

@@ -52,9 +52,14 @@ impl From<&VerifiedFinalization> for Anchor {
 
 impl From<&PaymentReceipt> for Anchor {
     fn from(payment: &PaymentReceipt) -> Self {
+        // A reversal can remove a hold's outcome and keep the hold.
+        let (height, timestamp_ms) = match payment.hold_outcome {
+            Some(outcome) => outcome.get_block(),
+            None => (payment.height(), payment.timestamp_ms()),
+        };
         Self {
-            height: payment.height(),
-            timestamp_ms: payment.receipt.timestamp_ms,
+            height,
+            timestamp_ms,
             digest: None,
         }
     }

@@ -7,14 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{ErrorCode, Execution};
-use saltmarsh_types::{BatchContent, BatchKey, Guard, Outcome, ProtocolVersion, TransferOptions};
+use saltmarsh_types::{
+    BatchContent, BatchId, BatchKey, Guard, Outcome, ProtocolVersion, TransferOptions,
+};
 use tokio::time::{Instant, sleep};
 
 use super::error::{OutboxError, PaymentResult};
 use super::follower::SyncTarget;
+use super::history::Lookup;
 use super::linked::{find_group_conflict, list_group_sizes, unify_results};
 use super::payment::{BatchTag, PaymentReceipt};
-use super::pending::{Call, Group, compare_content};
+use super::pending::{Call, Group, HeldCalls, compare_content};
 use super::sender::Sender;
 use crate::{SubmitError, TransferReceipt};
 
@@ -101,6 +104,14 @@ impl BatchJob {
                 || calls.as_slice()[..size].iter().any(Call::is_cancelled);
             let group = calls.by_ref().take(size);
             match is_finished {
+                true if matches!(group_results, [Some(Ok(found))] if found.is_open_hold()) => {
+                    let hold = group_results[0].take().and_then(Result::ok);
+                    for opened in group.zip(hold) {
+                        self.sender
+                            .follower
+                            .defer_calls(HeldCalls::Opened(opened.into()));
+                    }
+                }
                 true => finished.extend(group.zip(group_results.iter_mut().map(Option::take))),
                 false => self.calls.extend(group),
             }
@@ -132,6 +143,61 @@ impl BatchJob {
         Ok(true)
     }
 
+    /// Ends the calls of holds whose deadline would make batch `id` invalid. Returns whether it has ended any.
+    fn refuse_late_holds(&mut self, id: BatchId) -> bool {
+        let parameters = self.sender.client.genesis().parameters();
+        let max_deadline_ms = *parameters.get_validity_range(&id).end();
+        let refuse_call = |call: &Call| {
+            let options = call.request.payment.options;
+            let deadline_ms = options
+                .deadline_ms
+                .filter(|&time_ms| options.is_hold && time_ms > max_deadline_ms)?;
+            Some(Err(self.add_unresolved_batch(OutboxError::InvalidHold(format!(
+                "deadline_ms {deadline_ms} exceeds {max_deadline_ms}; a hold lasts at most batch_ttl_ms, which is {}",
+                parameters.batch_ttl_ms
+            )))))
+        };
+        if !self.calls.iter().any(|call| refuse_call(call).is_some()) {
+            return false;
+        }
+        self.report_results(self.calls.iter().map(refuse_call).collect());
+        true
+    }
+
+    /// Defers the calls, and their linked groups, whose references have an open hold in `lookup`. Returns
+    /// whether there were any.
+    fn defer_held_calls(&mut self, lookup: &Lookup) -> bool {
+        let find_hold = |attempts: &Vec<PaymentReceipt>| {
+            PaymentReceipt::select_result(attempts.iter().copied())
+                .filter(PaymentReceipt::is_open_hold)
+        };
+        if lookup.results.iter().find_map(find_hold).is_none() {
+            return false;
+        }
+        let (group_sizes, mut results) = (list_group_sizes(&self.calls), lookup.results.iter());
+        let mut calls = std::mem::take(&mut self.calls).into_iter();
+        for size in group_sizes {
+            let mut group = Vec::from_iter(calls.by_ref().take(size));
+            let holds = Vec::from_iter(results.by_ref().take(size).filter_map(find_hold));
+            let held = match holds[..] {
+                [] => {
+                    self.calls.append(&mut group);
+                    continue;
+                }
+                [hold] if self.unresolved_keys.contains(&hold.receipt.batch_key) => {
+                    let hold = PaymentReceipt {
+                        is_repeated: false,
+                        ..hold
+                    };
+                    HeldCalls::Opened((group.remove(0), hold).into())
+                }
+                _ => HeldCalls::Recorded(group, holds),
+            };
+            self.sender.follower.defer_calls(held);
+        }
+        true
+    }
+
     async fn run_attempt(&mut self) -> Result<(), OutboxError> {
         let sender = self.sender.clone();
         let Some(guard) = self.check_references().await? else {
@@ -150,6 +216,9 @@ impl BatchJob {
             return Ok(());
         }
         let id = sender.client.generate_batch_id().await?;
+        if self.refuse_late_holds(id) {
+            return Ok(());
+        }
         let key = BatchKey {
             id: self.batch_tag.map_or(id, |tag| tag.tag_id(id)),
             participant: sender.participant.borrow().id(),
@@ -167,6 +236,9 @@ impl BatchJob {
         let follower = &sender.follower;
         let references = self.calls.iter().map(|call| call.request.payment.reference);
         let lookup = follower.find_payments(references.collect()).await?;
+        if self.defer_held_calls(&lookup) {
+            return Ok(None);
+        }
         let log_start = follower.find_log_start();
         let mut min_height = log_start.unwrap_or_default().previous();
         // Without a log, only the feed shows a payment of another host.
@@ -327,6 +399,7 @@ impl BatchJob {
             (!receipt.outcome.is_guard_rejection()).then_some(PaymentReceipt {
                 payment: call.request.payment,
                 receipt,
+                hold_outcome: None,
                 is_repeated: false,
             })
         }));

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use saltmarsh_api::files::FileError;
 use saltmarsh_types::{
-    BatchId, BatchKey, GUARD_WINDOW_BLOCKS, GUARD_WINDOW_REFERENCES, Height, ValidatorId,
+    BatchId, BatchKey, Cursor, GUARD_WINDOW_BLOCKS, GUARD_WINDOW_REFERENCES, Height, ValidatorId,
 };
 
 use super::payment::{Payment, PaymentReceipt};
@@ -26,11 +26,20 @@ pub enum OutboxError {
     #[error("paying a reference requires protocol version 3; upgrade the network's protocol")]
     ProtocolTooOld,
     #[error(
-        "a deadline, message digest, original reference or linked group requires protocol version 5, which the network has not reached"
+        "a deadline, message digest, original reference, linked group or hold requires protocol version 5, which the network has not reached"
     )]
     OptionsUnsupported,
     #[error("the linked group is invalid: {0}")]
     InvalidGroup(&'static str),
+    #[error("the hold is invalid: {0}")]
+    InvalidHold(String),
+    /// The reference is not sent again until the feed proves that this hold was rejected or has expired.
+    #[error("batch {} holds this reference at cursor {cursor}, and the payee's bank may have accepted it; repeat this command or call to get the result: {}", key.id, describe_read_error(cause))]
+    UnresolvedHold {
+        key: BatchKey,
+        cursor: Cursor,
+        cause: Box<Self>,
+    },
     /// Some references of a linked group have a result, such as `existing`, and others do not have the same one.
     #[error(
         "the linked group was not sent, because its reference {} has the result {} in batch {}, which its other references do not share",
@@ -119,7 +128,9 @@ impl OutboxError {
     /// Whether this error or its cause is [`Self::ChainReplaced`]. Earlier results can then be reversed.
     pub fn is_chain_replaced(&self) -> bool {
         match self {
-            Self::Aborted(cause) | Self::UnsignedRetry { cause, .. } => cause.is_chain_replaced(),
+            Self::Aborted(cause)
+            | Self::UnsignedRetry { cause, .. }
+            | Self::UnresolvedHold { cause, .. } => cause.is_chain_replaced(),
             error => matches!(error, Self::ChainReplaced { .. }),
         }
     }
@@ -131,6 +142,7 @@ impl OutboxError {
             self,
             Self::Submit(SubmitError::Unresolved { .. })
                 | Self::UnsignedRetry { .. }
+                | Self::UnresolvedHold { .. }
                 | Self::OldBatch { .. }
                 | Self::Closed
         )
@@ -159,6 +171,14 @@ fn describe_conflict(existing: &Payment, receipt: Option<TransferReceipt>) -> St
         ),
     };
     format!("its reference {usage}; another payment needs another reference{remedy}")
+}
+
+/// Omits the statement of [`SubmitError::NotSent`] that no batch was sent.
+fn describe_read_error(error: &OutboxError) -> String {
+    match error {
+        OutboxError::Submit(SubmitError::NotSent(cause)) => cause.to_string(),
+        error => error.to_string(),
+    }
 }
 
 /// A batch ID does not protect a reference, so the advice of [`SubmitError::Unresolved`] does not apply.

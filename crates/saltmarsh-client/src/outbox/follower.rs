@@ -6,6 +6,7 @@
 //! Before, a validator can omit a feed entry. Since version 3, the stated length of the reference log
 //! reveals that. Earlier blocks, and the range of an omission, are read from `confirmation_count` validators.
 
+mod holds;
 mod log_end;
 mod queries;
 mod repair;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
 use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::anchor::{Anchor, read_latest_height};
@@ -26,7 +28,9 @@ use super::database::run_blocking;
 use super::error::OutboxError;
 use super::history::{History, Lookup};
 use super::payment::PaymentReceipt;
+use super::pending::HeldCalls;
 use super::scan::LogEnd;
+use crate::holds::HoldWatcher;
 use crate::{Client, ClientError, Feed, FeedOptions};
 
 /// The number of payments in memory that causes a write to the record.
@@ -103,6 +107,12 @@ pub(super) struct Follower {
     restarts_checked_at: parking_lot::Mutex<Option<Instant>>,
     /// Of a block that the client has verified and that the chain no longer has.
     reversed_height: OnceLock<Height>,
+    hold_watcher: HoldWatcher,
+    /// It gets the holds in the feed, whose outcomes must be stored before they are pruned.
+    open_holds: mpsc::UnboundedSender<HeldCalls>,
+    /// The outcomes that wait for `hold_writer`.
+    unsaved_holds: parking_lot::Mutex<Vec<PaymentReceipt>>,
+    hold_writer: tokio::sync::Mutex<()>,
 }
 
 impl Follower {
@@ -111,6 +121,7 @@ impl Follower {
         signer: ParticipantId,
         history: History,
         accepted_height: Height,
+        open_holds: mpsc::UnboundedSender<HeldCalls>,
     ) -> Self {
         Self {
             client: client.unpin_validator(),
@@ -122,6 +133,10 @@ impl Follower {
             verification: tokio::sync::Mutex::default(),
             restarts_checked_at: parking_lot::Mutex::default(),
             reversed_height: OnceLock::new(),
+            hold_watcher: HoldWatcher::new(&client.unpin_validator(), signer),
+            open_holds,
+            unsaved_holds: parking_lot::Mutex::default(),
+            hold_writer: tokio::sync::Mutex::default(),
         }
     }
 
@@ -404,6 +419,9 @@ impl Follower {
                 Err(error) => return Err(error.into()),
             };
             let payments = self.list_own_payments(&entries);
+            for &hold in payments.iter().filter(|found| found.is_open_hold()) {
+                self.defer_calls(HeldCalls::Recorded(Vec::new(), vec![hold]));
+            }
             self.access_history(move |history, log_start| {
                 history.add_payments(&payments, None);
                 history.complete_range(start_height, next_height.previous().min(end_height));

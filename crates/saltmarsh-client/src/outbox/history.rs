@@ -215,6 +215,9 @@ impl History {
                 found
             }));
         }
+        results
+            .iter_mut()
+            .for_each(PaymentReceipt::remove_closed_holds);
         let extent = view.compute_extent(&progress, log_start);
         let known_height = self.anchors.lock().unproven_height;
         Ok(Lookup {

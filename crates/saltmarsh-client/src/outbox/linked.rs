@@ -12,6 +12,13 @@ pub(super) fn link_requests(requests: &mut [PaymentRequest]) -> Result<(), Outbo
     if !(1..=PAYMENTS_PER_BATCH).contains(&requests.len()) {
         return Err(OutboxError::InvalidGroup("it needs 1 to 1,000 payments"));
     }
+    if requests.len() > 1
+        && requests
+            .iter()
+            .any(|request| request.payment.options.is_hold)
+    {
+        return Err(OutboxError::InvalidGroup("it cannot contain a hold"));
+    }
     let mut references = HashSet::default();
     for (index_from_end, request) in requests.iter_mut().rev().enumerate() {
         request.payment.options.is_linked = index_from_end > 0;

@@ -94,7 +94,7 @@ pub struct Outbox(Arc<Handle>);
 
 struct Handle {
     sender: Arc<Sender>,
-    tasks: [AbortHandle; 2],
+    tasks: [AbortHandle; 3],
 }
 
 impl Handle {
@@ -150,8 +150,9 @@ impl Outbox {
         })
         .await?;
         let (group_sender, groups) = mpsc::unbounded_channel();
+        let (hold_sender, held_calls) = mpsc::unbounded_channel();
         let sender = Arc::new(Sender {
-            follower: Follower::new(&client, signer, history, accepted_height),
+            follower: Follower::new(&client, signer, history, accepted_height, hold_sender),
             client,
             participant: watch::Sender::new(participant),
             rotation_lock: tokio::sync::RwLock::new(()),
@@ -162,7 +163,7 @@ impl Outbox {
             insertions: watch::Sender::new(()),
             has_panicked: watch::Sender::new(false),
         });
-        let tasks = tasks::spawn_tasks(&sender, groups);
+        let tasks = tasks::spawn_tasks(&sender, groups, held_calls);
         Ok(Self(Arc::new(Handle { sender, tasks })))
     }
 
@@ -172,6 +173,8 @@ impl Outbox {
 
     /// Sends a payment if its reference has no result, and returns the result in either case. A
     /// reference's result is its settled attempt, or else its latest rejection.
+    ///
+    /// While the reference has an open [hold](Payment::with_hold), the call waits for its outcome.
     ///
     /// A cancelled call signs no further batch, but one that it has sent can still execute.
     pub async fn send_payment(&self, request: impl Into<PaymentRequest>) -> PaymentResult {
@@ -279,7 +282,7 @@ impl Outbox {
     }
 
     /// Returns each reference's result, and pays nothing. A reference without a result may have a
-    /// batch in flight.
+    /// batch in flight. It waits for the outcomes of open holds, like the other queries.
     pub async fn find_payments(
         &self,
         references: &[Reference],
@@ -288,7 +291,10 @@ impl Outbox {
         let mut results = Vec::with_capacity(references.len());
         // Short lookups let the batches' own lookups interleave.
         for chunk in references.chunks(PAYMENTS_PER_BATCH) {
-            let lookup = follower.find_complete_payments(chunk, extent.guard).await?;
+            let mut lookup = follower.find_complete_payments(chunk, extent.guard).await?;
+            follower
+                .close_holds(lookup.results.iter_mut().flatten())
+                .await?;
             for attempts in &lookup.results {
                 results.push(follower.select_result(&lookup, attempts).await?);
             }
@@ -309,6 +315,9 @@ impl Outbox {
                 .find_complete_payments(chunk, status.get_extent().guard)
                 .await?;
             lookup.get_extent().check_gap(status.get_extent())?;
+            follower
+                .close_holds(lookup.results.iter_mut().flatten())
+                .await?;
             for mut attempts in std::mem::take(&mut lookup.results) {
                 follower.prove_settlements(&lookup, &attempts).await?;
                 attempts.sort_by_key(|found| found.receipt.cursor);
@@ -331,7 +340,7 @@ impl Outbox {
 
     /// Returns for each of `queries` the latest settled payment from `min_timestamp_ms` for which
     /// `is_match` holds. One call reads 4 bytes for each recorded payment from that time, whatever the
-    /// number of queries.
+    /// number of queries. A hold whose outcome cannot be proven is a match, with the outcome `held`.
     pub async fn find_equal_payments(
         &self,
         status: &RecordStatus,
@@ -361,10 +370,15 @@ impl Outbox {
         is_match: impl Fn(&PaymentReceipt) -> bool + Send + 'static,
     ) -> Result<(Vec<PaymentReceipt>, Height), OutboxError> {
         let (follower, status) = (self.follower(), self.update_record().await?);
-        let is_match = move |found: &PaymentReceipt| found.is_settled() && is_match(found);
-        let payments = follower
+        let is_match = move |found: &PaymentReceipt| {
+            (found.is_settled() || found.payment.options.is_hold) && is_match(found)
+        };
+        let mut payments = follower
             .list_payments(status.get_extent(), is_match)
             .await?;
+        PaymentReceipt::remove_closed_holds(&mut payments);
+        follower.close_holds(&mut payments).await?;
+        payments.retain(PaymentReceipt::is_settled);
         let lookup = follower.find_payments(Vec::new()).await?;
         follower.prove_settlements(&lookup, &payments).await?;
         Ok((payments, status.height))

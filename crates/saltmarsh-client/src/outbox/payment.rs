@@ -1,14 +1,15 @@
 //! Payments, the requests to make them, and their results.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_types::{
-    AccountId, BatchId, BatchKey, Decode, DecodeError, Encode, Height, Reader, Reference, Transfer,
-    TransferOptions,
+    AccountId, BatchId, BatchKey, Decode, DecodeError, Encode, Height, Outcome, Reader, Reference,
+    Transfer, TransferOptions,
 };
 
-use crate::{TransferReceipt, parse_reference};
+use crate::{HoldOutcome, TransferReceipt, parse_reference};
 
 /// Bytes 9 to 12 of each reference that a run of a payment file derives. Such a reference names a row of
 /// that run and no invoice, also after it was copied into another file.
@@ -86,11 +87,20 @@ impl Payment {
         Self { options, ..self }
     }
 
-    /// Whether both can be attempts of one payment: they differ at most in the deadline and the link.
+    /// Returns the payment as a hold, which the payee's bank can accept until `deadline_ms`.
+    #[must_use]
+    pub fn with_hold(mut self, deadline_ms: u64) -> Self {
+        (self.options.is_hold, self.options.deadline_ms) = (true, Some(deadline_ms));
+        self
+    }
+
+    /// Whether both can be attempts of one payment: they differ at most in `deadline_ms`, `is_linked`
+    /// and `is_hold`.
     pub fn is_same_payment(&self, other: &Self) -> bool {
         let options = TransferOptions {
             deadline_ms: other.options.deadline_ms,
             is_linked: other.options.is_linked,
+            is_hold: other.options.is_hold,
             ..self.options
         };
         self.with_options(options) == *other
@@ -181,7 +191,9 @@ pub struct PaymentRequest {
 impl PaymentRequest {
     /// Whether the payment is sent although its reference has `result`.
     pub(super) fn is_retry_of(&self, result: &PaymentReceipt) -> bool {
-        !result.is_settled() && self.rejected_batch_id == Some(result.batch_id())
+        !result.is_settled()
+            && !result.is_open_hold()
+            && self.rejected_batch_id == Some(result.batch_id())
     }
 }
 
@@ -200,15 +212,19 @@ impl From<Payment> for PaymentRequest {
 #[must_use = "a final payment moved funds only if its outcome is `Settled`"]
 pub struct PaymentReceipt {
     pub payment: Payment,
+    /// For a hold, this is the receipt that opened it, with the final outcome: see [`HoldOutcome::to_outcome`].
     pub receipt: TransferReceipt,
+    /// `None` unless the payment was held.
+    pub hold_outcome: Option<HoldOutcome>,
     /// Whether this is the result of another call, process or host.
     pub is_repeated: bool,
 }
 
 impl PaymentReceipt {
-    /// Returns `None` if `entry` has no reference or was rejected by a guard rule.
+    /// Returns `None` if `entry` has no reference, was rejected by a guard rule, or is a resolution.
+    /// A resolution repeats the payer's reference, and is no payment of its signer.
     pub(super) fn from_entry(entry: &FeedEntry) -> Option<Self> {
-        (!entry.outcome.is_guard_rejection()).then_some(Self {
+        (!entry.outcome.is_guard_rejection() && entry.hold_cursor.is_none()).then_some(Self {
             payment: Payment::from_transfer(entry.to_transfer())?,
             receipt: TransferReceipt {
                 batch_key: BatchKey {
@@ -220,8 +236,26 @@ impl PaymentReceipt {
                 timestamp_ms: entry.timestamp_ms,
                 outcome: entry.outcome,
             },
+            hold_outcome: None,
             is_repeated: true,
         })
+    }
+
+    /// Whether this is a hold whose outcome the record lacks. It can be accepted already.
+    pub(super) fn is_open_hold(&self) -> bool {
+        self.receipt.outcome == Outcome::Held
+    }
+
+    pub(super) fn with_hold_outcome(mut self, outcome: HoldOutcome) -> Self {
+        (self.receipt.outcome, self.hold_outcome) = (outcome.to_outcome(), Some(outcome));
+        self
+    }
+
+    /// The record has a row for each hold, and later one for its outcome. This removes the former.
+    pub(super) fn remove_closed_holds(payments: &mut Vec<Self>) {
+        let closed = payments.iter().filter(|found| found.hold_outcome.is_some());
+        let cursors = BTreeSet::from_iter(closed.map(|found| found.receipt.cursor));
+        payments.retain(|found| !found.is_open_hold() || !cursors.contains(&found.receipt.cursor));
     }
 
     pub fn height(&self) -> Height {
@@ -259,14 +293,15 @@ impl PaymentReceipt {
             && uuid.as_bytes().ends_with(&[0; 3])
     }
 
-    /// Returns the first settled one of a reference's `attempts`, or else the last rejected one.
+    /// Returns the first settled one of a reference's `attempts`, or else an open hold, or else the last
+    /// rejected one.
     pub fn select_result(attempts: impl IntoIterator<Item = Self>) -> Option<Self> {
         attempts.into_iter().reduce(|left, right| {
             let (earlier, later) = match left.receipt.cursor < right.receipt.cursor {
                 true => (left, right),
                 false => (right, left),
             };
-            if earlier.receipt.outcome.is_settled() {
+            if earlier.is_settled() || (earlier.is_open_hold() && !later.is_settled()) {
                 earlier
             } else {
                 later
@@ -288,6 +323,9 @@ impl Encode for PaymentReceipt {
             self.payment.options.encode(output);
         }
         self.receipt.outcome.encode(output);
+        if self.payment.options.is_hold {
+            self.hold_outcome.encode(output);
+        }
     }
 }
 
@@ -311,6 +349,11 @@ impl Decode for PaymentReceipt {
                 cursor,
                 timestamp_ms,
                 outcome: reader.read()?,
+            },
+            hold_outcome: if payment.options.is_hold {
+                reader.read()?
+            } else {
+                None
             },
             is_repeated: true,
         })

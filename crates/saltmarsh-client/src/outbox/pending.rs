@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use saltmarsh_types::Reference;
+use saltmarsh_types::{Reference, Transfer};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -30,6 +30,14 @@ pub(super) struct Group {
     pub calls: Vec<Call>,
     pub batch_tag: Option<BatchTag>,
     pub created_at: Instant,
+}
+
+/// Calls that wait for open holds. They occupy no batch job meanwhile.
+pub(super) enum HeldCalls {
+    /// The call has opened this hold, and ends with its outcome.
+    Opened(Box<(Call, PaymentReceipt)>),
+    /// A linked group, one call or none. They start again once the record has the outcomes of these holds.
+    Recorded(Vec<Call>, Vec<PaymentReceipt>),
 }
 
 /// The calls of one reference.
@@ -61,7 +69,14 @@ impl Turns {
     }
 }
 
-fn check_placeholder(reference: Reference) -> Result<(), OutboxError> {
+/// An invalid hold would make the batch of other callers invalid too.
+fn check_payment(payment: &Payment) -> Result<(), OutboxError> {
+    if payment.options.is_hold
+        && let Err(cause) = Transfer::from(*payment).check_hold()
+    {
+        return Err(OutboxError::InvalidHold(cause.to_string()));
+    }
+    let reference = payment.reference;
     match reference.0.is_nil() || reference.0.is_max() {
         true => Err(OutboxError::NilReference),
         false => Ok(()),
@@ -139,7 +154,7 @@ impl PendingSet {
                 true => Err(OutboxError::InvalidGroup(
                     "only send_linked_payments can send a linked payment",
                 )),
-                false => check_placeholder(payment.reference),
+                false => check_payment(&payment),
             };
             if let Err(error) = check {
                 let _ = waiter.send(Err(error));
@@ -200,7 +215,7 @@ impl PendingSet {
         let references = guard.as_mut().ok_or(OutboxError::Closed)?;
         let payments = requests.iter().map(|request| request.payment);
         for payment in payments.clone() {
-            check_placeholder(payment.reference)?;
+            check_payment(&payment)?;
             if let Some(turns) = references.get_mut(&payment.reference) {
                 turns.check_content(&payment)?;
                 let (sender, receiver) = oneshot::channel();
@@ -213,7 +228,7 @@ impl PendingSet {
     }
 
     /// All `calls` have the same tag.
-    fn send_group(&self, calls: Vec<Call>) {
+    pub fn send_group(&self, calls: Vec<Call>) {
         if let Some(batch_tag) = calls.first().map(|call| call.batch_tag) {
             // Without a receiver, the callers get `Closed`.
             let _ = self.groups.send(Group {

@@ -157,22 +157,17 @@ impl Record {
         })
     }
 
-    /// Returns the payments for which `is_match` holds. It skips most of those below `min_height`.
+    /// Returns the payments for which `is_match` holds.
     pub fn list_payments(
         &mut self,
-        min_height: Height,
         is_match: impl Fn(&PaymentReceipt) -> bool,
     ) -> Result<(Vec<PaymentReceipt>, SearchState), OutboxError> {
         self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
             let mut payments = Vec::new();
-            root.contents.visit_payments(
-                connection,
-                root.payment_count,
-                min_height,
-                |payment| {
+            root.contents
+                .visit_payments(connection, root.payment_count, Height(0), |payment| {
                     payments.extend(Some(payment).filter(&is_match));
-                },
-            )?;
+                })?;
             Ok((payments, root.get_search_state()))
         })
     }

@@ -1,11 +1,14 @@
-//! The tasks of an open outbox. One combines calls into batch jobs, and one maintains the history.
+//! The tasks of an open outbox. One combines calls into batch jobs, one waits for holds, and one
+//! maintains the history.
 
 use std::collections::VecDeque;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use saltmarsh_types::MAX_OPEN_HOLDS;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -13,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::batch_job::BatchJob;
 use super::error::OutboxError;
 use super::follower::{FLUSH_PAYMENT_COUNT, SyncTarget};
-use super::pending::Group;
+use super::pending::{Group, HeldCalls};
 use super::sender::Sender;
 
 /// Up to this many payments of one call share a batch, in which they execute in order.
@@ -32,7 +35,8 @@ const ACKNOWLEDGEMENT_SPREAD: Duration = Duration::from_millis(100);
 pub(super) fn spawn_tasks(
     sender: &Arc<Sender>,
     receiver: mpsc::UnboundedReceiver<Group>,
-) -> [AbortHandle; 2] {
+    held_calls: mpsc::UnboundedReceiver<HeldCalls>,
+) -> [AbortHandle; 3] {
     let backlog = Backlog {
         groups: VecDeque::new(),
         receiver,
@@ -45,6 +49,10 @@ pub(super) fn spawn_tasks(
         tokio::spawn(supervise_task(
             sender.clone(),
             maintain_history(sender.clone()),
+        )),
+        tokio::spawn(supervise_task(
+            sender.clone(),
+            wait_for_holds(sender.clone(), held_calls),
         )),
     ]
     .map(|task| task.abort_handle())
@@ -139,6 +147,36 @@ async fn dispatch_groups(sender: Arc<Sender>, mut backlog: Backlog) {
                 jobs.spawn(async move { (call_count, job.finish_calls().await) });
             }
         }
+    }
+}
+
+async fn wait_for_holds(sender: Arc<Sender>, mut receiver: mpsc::UnboundedReceiver<HeldCalls>) {
+    let mut waits = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(held) = receiver.recv() => {
+                // A rebuild of the record can find any number of holds. A later call proves their outcomes.
+                let has_no_call = matches!(&held, HeldCalls::Recorded(calls, _) if calls.is_empty());
+                if !has_no_call || waits.len() < MAX_OPEN_HOLDS {
+                    waits.push(continue_calls(&sender, held));
+                }
+            }
+            Some(()) = waits.next() => {}
+        }
+    }
+}
+
+async fn continue_calls(sender: &Sender, held: HeldCalls) {
+    let (follower, pending) = (&sender.follower, &sender.pending);
+    match held {
+        HeldCalls::Opened(opened) => {
+            let (call, hold) = *opened;
+            pending.finish_calls([(call, Some(follower.wait_for_hold(hold).await))]);
+        }
+        HeldCalls::Recorded(calls, mut holds) => match follower.close_holds(&mut holds).await {
+            Ok(()) => pending.send_group(calls),
+            Err(error) => pending.fail_calls(calls, &error),
+        },
     }
 }
 

@@ -29,6 +29,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 account.balance
             ),
         )?;
+        if account.held_amount > 0 {
+            print_field(
+                "of which held",
+                format_amount(client.genesis(), account.held_amount),
+            )?;
+        }
         print_field("owner", format!("participant {}", account.owner))?;
         let restrictions = AccountRestrictions {
             status: account.status,

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use saltmarsh_api::{BatchQuery, BatchStatus};
-use saltmarsh_client::SubmitError;
+use saltmarsh_client::{SubmitError, TransferReceipt};
 use saltmarsh_types::{BatchId, BatchKey, Outcome, ParticipantId};
 
 use crate::connection::ConnectionArguments;
@@ -65,9 +65,10 @@ impl BatchArguments {
     }
 }
 
-/// Whether `outcome` concerns the guard of one attempt, and so is not the result of its payment.
+/// Whether another batch or a deadline decides the payment, so that `outcome` is not its result.
 fn is_inconclusive(outcome: &Outcome) -> bool {
-    outcome.is_guard_rejection() && *outcome != Outcome::GuardRequired
+    (outcome.is_guard_rejection() && *outcome != Outcome::GuardRequired)
+        || matches!(outcome, Outcome::Held | Outcome::HoldNotOpen)
 }
 
 /// Succeeds only if the batch is final and all of its outcomes are settled.
@@ -108,6 +109,10 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 .enumerate()
                 .try_for_each(|(index, &outcome)| {
                     let text = match is_inconclusive(&outcome) {
+                        true if outcome == Outcome::Held => {
+                            let cursor = TransferReceipt::new(key, execution, index).cursor;
+                            format!("HELD: `hold wait {cursor}` shows whether it is paid")
+                        }
                         true => format!("NOT EXECUTED ({outcome}): another batch may have paid its reference; repeat the payment's command, or use `find REFERENCE`"),
                         false => format_outcome(outcome),
                     };

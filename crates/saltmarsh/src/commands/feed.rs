@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Include rejected transfers
     #[arg(long)]
     include_rejected: bool,
+    /// Include holds and their rejections, which move no funds
+    #[arg(long)]
+    include_holds: bool,
     /// Keep waiting for new transfers
     #[arg(long)]
     follow: bool,
@@ -66,6 +69,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         reference: arguments.reference,
         original_reference: arguments.original_reference,
         include_rejected: arguments.include_rejected,
+        include_holds: arguments.include_holds,
         confirm_completeness: arguments.confirm_completeness,
     });
     let end_height = (!arguments.follow).then_some(end_height);

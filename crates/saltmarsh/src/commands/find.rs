@@ -71,9 +71,23 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
             found.to_height,
             found.entries.len()
         )?;
+        if let Some(hold) = found.find_unresolved_hold() {
+            let cursor = hold.cursor;
+            print_line!(
+                "The hold at {cursor} is open or has expired; `hold wait {cursor}` shows which"
+            )?;
+        }
         proof_file.map_or(Ok(()), |(path, _)| print_line!("Wrote {}", path.display()))
     })?;
-    let signers = BTreeSet::from_iter(found.entries.iter().map(|entry| entry.participant));
+    let transfers = found
+        .entries
+        .iter()
+        .filter(|entry| entry.hold_cursor.is_none());
+    let signers = BTreeSet::from_iter(transfers.map(|entry| entry.participant));
+    ensure!(
+        !signers.is_empty() || found.entries.is_empty(),
+        "the validators have pruned the hold that names the payment's signer"
+    );
     let expected_signer = signer.or(signers.first().copied());
     ensure!(
         signers.iter().all(|&other| Some(other) == expected_signer),
@@ -83,6 +97,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(match found.entries[..] {
         [] => exit::NOT_FOUND,
         _ if found.has_settled_entry() => 0,
+        _ if found.find_unresolved_hold().is_some() => exit::UNRESOLVED,
         _ => exit::REJECTED,
     }))
 }

@@ -14,6 +14,7 @@ mod feed;
 mod find;
 mod genesis;
 mod governance;
+mod hold;
 mod issuance;
 mod key;
 mod migrate;
@@ -48,6 +49,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Sign and submit a transfer, and wait until it is final
     Transfer(transfer::Arguments),
+    /// List, accept or reject the holds that other banks have sent, or wait for a hold's outcome
+    Hold(hold::Arguments),
     /// Export the unfinished payments of releases before 0.5.0, from their journals and the outbox's queue
     Migrate(migrate::Arguments),
     /// Show an account's balance
@@ -105,6 +108,7 @@ impl Command {
             Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
             Self::Node(arguments) => Ok(node::run_command(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
+            Self::Hold(arguments) => run_async(hold::run_command(arguments)),
             Self::Migrate(arguments) => run_async(migrate::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
             Self::Owner(arguments) => run_async(owner::run_command(arguments)),

@@ -7,16 +7,16 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentRequest};
-use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
+use saltmarsh_client::{HoldOutcome, Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_payment_file::input::{
     PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference,
 };
 use saltmarsh_types::{
-    AccountId, BatchContent, BatchId, BatchKey, Digest, FileKind, Height, Outcome, Reference,
-    Transfer,
+    AccountId, BatchContent, BatchId, BatchKey, Digest, Height, Outcome, Reference, Transfer,
 };
 use serde_json::{Value, json};
 
+use super::hold::{build_hold_report, describe_hold, write_hold_proof};
 use super::transfer_file::{FileArguments, FileCommand, SharedOptions};
 use super::transfer_options::OptionArguments;
 use crate::connection::ConnectionArguments;
@@ -24,7 +24,7 @@ use crate::exit;
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
 };
-use crate::output_file::{check_binary_output, write_proof_output};
+use crate::output_file::{check_proof_output, write_proof_output};
 use crate::parsers::parse_amount;
 
 #[derive(clap::Args)]
@@ -188,6 +188,7 @@ pub struct PaymentArguments {
 /// The final result of a transfer and of those that are linked to it.
 struct GroupResult {
     results: Vec<(Transfer, TransferReceipt)>,
+    hold_outcome: Option<HoldOutcome>,
     is_repeated: bool,
     message_salt: Option<Digest>,
 }
@@ -201,7 +202,7 @@ impl PaymentArguments {
         options: &OptionArguments,
     ) -> Result<ExitCode> {
         if let Some(path) = &self.proof {
-            check_binary_output(path, FileKind::Proof)?;
+            check_proof_output(path)?;
         }
         let participant = self.connection.build_participant()?;
         if let Some(expected) = payee_institution {
@@ -214,9 +215,10 @@ impl PaymentArguments {
         };
         let started_at = Instant::now();
         let (group, message_salt) = options.build_group(participant.client(), transfer).await?;
-        let report_results = async |results: Vec<_>, is_repeated| {
+        let report_results = async |results: Vec<_>, hold_outcome, is_repeated| {
             let result = GroupResult {
                 results,
+                hold_outcome,
                 is_repeated,
                 message_salt,
             };
@@ -229,7 +231,7 @@ impl PaymentArguments {
                 "--retry-rejected requires --reference; without one, each command is a new transfer"
             );
             let results = self.submit_group(&participant, group, options).await?;
-            return report_results(results, false).await;
+            return report_results(results, None, false).await;
         };
         let references = Vec::from_iter(payments.iter().map(|payment| payment.reference));
         references.iter().copied().try_for_each(check_reference)?;
@@ -255,7 +257,7 @@ impl PaymentArguments {
                 let results = paid
                     .iter()
                     .map(|found| (found.payment.into(), found.receipt));
-                report_results(results.collect(), paid[0].is_repeated).await
+                report_results(results.collect(), paid[0].hold_outcome, paid[0].is_repeated).await
             }
             Err(error) => Err(error.into()),
         };
@@ -270,6 +272,7 @@ impl PaymentArguments {
         participant: &Participant,
         GroupResult {
             results,
+            hold_outcome,
             is_repeated,
             message_salt,
         }: GroupResult,
@@ -294,6 +297,9 @@ impl PaymentArguments {
         });
         if let Some(salt) = message_salt {
             report["message_salt"] = json!(salt);
+        }
+        if let Some(outcome) = hold_outcome {
+            report["hold"] = build_hold_report(receipt.cursor, outcome);
         }
         if !linked.is_empty() {
             report["linked"] = Value::from_iter(linked.iter().map(|(transfer, receipt)| {
@@ -322,6 +328,9 @@ impl PaymentArguments {
                 if let Some(salt) = message_salt {
                     print_field("message salt", salt)?;
                 }
+                if let Some(outcome) = hold_outcome {
+                    print_field("hold", describe_hold(receipt.cursor, outcome))?;
+                }
                 for (transfer, receipt) in linked {
                     let outcome = format_outcome(receipt.outcome);
                     print_field(
@@ -334,7 +343,9 @@ impl PaymentArguments {
                 print_field("block", format!("{} at {time}", receipt.cursor.height))?;
                 print_field("latency", format!("{latency_ms} ms"))
             })?;
-            if let Some(path) = &self.proof {
+            if let Some((path, outcome)) = self.proof.as_ref().zip(hold_outcome) {
+                write_hold_proof(participant, receipt.cursor, outcome, path).await?;
+            } else if let Some(path) = &self.proof {
                 let claims = Vec::from_iter(results.iter().map(|(_, receipt)| {
                     ClaimRequest::for_transfer(receipt.batch_key, receipt.index)
                 }));

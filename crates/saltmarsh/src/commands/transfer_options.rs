@@ -25,6 +25,9 @@ pub struct OptionArguments {
     /// A further transfer, such as a fee. All settle or none does (repeatable)
     #[arg(long, value_parser = parse_link, value_name = "FROM:TO:AMOUNT[:REFERENCE]")]
     link: Vec<Transfer>,
+    /// Only reserve the amount, and wait until the payee's bank accepts or rejects it. It needs a deadline
+    #[arg(long, requires = "reference", conflicts_with = "link")]
+    hold: bool,
     #[command(flatten)]
     message: MessageArguments,
 }
@@ -45,11 +48,12 @@ fn parse_link(text: &str) -> Result<Transfer> {
 
 impl OptionArguments {
     /// The IDs of the arguments.
-    pub const IDS: [&str; 5] = [
+    pub const IDS: [&str; 6] = [
         "deadline",
         "deadline_in_s",
         "original_reference",
         "link",
+        "hold",
         "message",
     ];
 
@@ -85,10 +89,15 @@ impl OptionArguments {
             ),
             None => self.deadline,
         };
+        ensure!(
+            !self.hold || deadline_ms.is_some(),
+            "--hold requires --deadline-in-s or --deadline"
+        );
         let first = transfer.with_options(TransferOptions {
             deadline_ms,
             message_digest,
             original_reference: self.original_reference,
+            is_hold: self.hold,
             ..TransferOptions::NONE
         });
         Ok((

@@ -49,7 +49,11 @@ impl Follower {
         self.prove_settlements(lookup, attempts).await?;
         match PaymentReceipt::select_result(attempts.iter().copied()) {
             // The gap can have a retry.
-            Some(found) if !found.is_settled() && found.height() <= lookup.get_extent().gap_end => {
+            Some(found)
+                if !found.is_settled()
+                    && !found.is_open_hold()
+                    && found.height() <= lookup.get_extent().gap_end =>
+            {
                 let height = found.height();
                 Err(OutboxError::UncertainResult { height })
             }
@@ -89,9 +93,33 @@ impl Follower {
         min_timestamp_ms: u64,
         is_match: impl Fn(&PaymentReceipt) -> bool + Send + 'static,
     ) -> Result<HashMap<ContentQuery, PaymentReceipt>, OutboxError> {
-        let search = ContentSearch::new(queries, min_timestamp_ms, is_match);
-        let search = self.run_query(expected, search, History::search_contents);
-        Ok(search.await?.matches)
+        let mut search = ContentSearch::new(queries, min_timestamp_ms, is_match);
+        loop {
+            search = self
+                .run_query(expected, search, History::search_contents)
+                .await?;
+            let mut holds = Vec::from_iter(
+                search
+                    .matches
+                    .values_mut()
+                    .filter(|found| found.is_open_hold()),
+            );
+            let results = self
+                .find_hold_results(holds.iter().map(|hold| **hold).collect())
+                .await?;
+            let unpaid_count = search.unpaid_holds.len();
+            for (hold, result) in holds.iter_mut().zip(results) {
+                match result {
+                    Ok(found) if found.is_settled() => **hold = found,
+                    Ok(found) => _ = search.unpaid_holds.insert(found.receipt.cursor),
+                    // It may have settled.
+                    Err(_) => {}
+                }
+            }
+            if search.unpaid_holds.len() == unpaid_count {
+                return Ok(search.matches);
+            }
+        }
     }
 
     pub async fn list_registrations(
@@ -112,7 +140,7 @@ impl Follower {
             expected,
             (is_match, Vec::new()),
             |history, log_start, (is_match, payments)| {
-                history.list_payments(log_start, Height(0), &*is_match, payments)
+                history.list_payments(log_start, &*is_match, payments)
             },
         );
         Ok(listing.await?.1)

@@ -77,7 +77,10 @@ impl Follower {
     }
 
     /// Returns whether the record lacked any of `payments`.
-    async fn store_payments(&self, payments: Vec<PaymentReceipt>) -> Result<bool, OutboxError> {
+    pub(super) async fn store_payments(
+        &self,
+        payments: Vec<PaymentReceipt>,
+    ) -> Result<bool, OutboxError> {
         self.access_history(move |history, _| history.store_payments(&payments))
             .await
     }

@@ -126,22 +126,21 @@ impl Follower {
         // Another process can have removed the payments of an anchor since the caller's lookup.
         let mut empty_blocks = anchors.clone();
         let listing = self.access_history(move |history, log_start| {
-            let (min_height, mut payments) =
-                (anchors.first().map(|anchor| anchor.height), Vec::new());
+            let mut payments = Vec::new();
             let is_match = |found: &PaymentReceipt| anchors.contains(&found.into());
-            history.list_payments(
-                log_start,
-                min_height.unwrap_or_default(),
-                is_match,
-                &mut payments,
-            )?;
+            history.list_payments(log_start, is_match, &mut payments)?;
             Ok(payments)
         });
-        let payments = listing.await?;
+        let mut payments = listing.await?;
         for found in &payments {
             empty_blocks.remove(&found.into());
         }
         comparison.undecided.append(&mut empty_blocks);
+        // The feed proves these again after their removal.
+        let closed_holds = payments.extract_if(.., |found| found.hold_outcome.is_some());
+        comparison
+            .undecided
+            .extend(closed_holds.map(|found| Anchor::from(&found)));
         for block in payments.chunk_by(|left, right| left.height() == right.height()) {
             match self.list_block_transfers(block[0].height()).await {
                 Ok(transfers) => {

@@ -56,19 +56,18 @@ impl History {
         )
     }
 
-    /// Sets `payments` to those from `min_height` for which `is_match` holds.
+    /// Sets `payments` to those for which `is_match` holds.
     pub fn list_payments(
         &self,
         log_start: Height,
-        min_height: Height,
         is_match: impl Fn(&PaymentReceipt) -> bool,
         payments: &mut Vec<PaymentReceipt>,
     ) -> Result<(Extent, SearchState), OutboxError> {
-        let is_match = |found: &PaymentReceipt| found.height() >= min_height && is_match(found);
+        let is_match = &is_match;
         self.collect_payments(
             log_start,
             payments,
-            |record| record.list_payments(min_height, is_match),
+            |record| record.list_payments(is_match),
             is_match,
         )
     }

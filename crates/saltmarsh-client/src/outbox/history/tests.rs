@@ -30,6 +30,7 @@ fn build_payment(height: Height) -> PaymentReceipt {
             timestamp_ms: 0,
             outcome: saltmarsh_types::Outcome::Settled,
         },
+        hold_outcome: None,
         is_repeated: true,
     }
 }

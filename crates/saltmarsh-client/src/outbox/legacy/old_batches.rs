@@ -44,6 +44,7 @@ impl OldTransfer {
         (self.batch_digest == execution.digest && outcome.is_settled()).then(|| PaymentReceipt {
             payment: self.payment,
             receipt: TransferReceipt::new(self.batch_key, execution, self.index.into()),
+            hold_outcome: None,
             is_repeated: true,
         })
     }

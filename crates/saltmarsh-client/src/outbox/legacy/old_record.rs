@@ -111,6 +111,7 @@ fn read_payment(
             timestamp_ms: read_unsigned("timestamp_ms")?,
             outcome: Outcome::Settled,
         },
+        hold_outcome: None,
         is_repeated: true,
     })
 }

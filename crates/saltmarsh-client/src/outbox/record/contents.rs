@@ -4,7 +4,7 @@
 //! reads the summaries from the newest to the start of its time window. Unlike a tree, they cost one
 //! sequential write, and any number of payments can have equal content.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use rusqlite::Connection;
 use saltmarsh_api::Cursor;
@@ -15,7 +15,7 @@ use super::rows::{Result, read_payment, read_row, write_row};
 use crate::outbox::payment::{ContentQuery, PaymentContent, PaymentReceipt};
 
 const PAYMENTS_PER_SUMMARY: u64 = 4096;
-/// A settled payment has it only by a collision.
+/// A settled payment or a hold has it only by a collision.
 const REJECTION_FINGERPRINT: u32 = 0;
 
 /// A collision only causes the read of a payment.
@@ -116,7 +116,7 @@ impl ContentIndex {
                 let payment = read_payment(connection, id)?;
                 self.max_timestamp_ms = self.max_timestamp_ms.max(payment.timestamp_ms());
                 max_height = max_height.max(payment.height());
-                fingerprints.push(match payment.is_settled() {
+                fingerprints.push(match payment.is_settled() || payment.is_open_hold() {
                     true => compute_fingerprint(payment.payment.content(), payment.is_derived()),
                     false => REJECTION_FINGERPRINT,
                 });
@@ -222,6 +222,8 @@ pub(in crate::outbox) struct ContentSearch {
     first_indexes: foldhash::HashMap<u32, u32>,
     min_timestamp_ms: u64,
     is_match: Box<dyn Fn(&PaymentReceipt) -> bool + Send>,
+    /// The holds that are known not to have settled. Any other hold can match.
+    pub unpaid_holds: HashSet<Cursor>,
     pub matches: HashMap<ContentQuery, PaymentReceipt>,
 }
 
@@ -242,6 +244,7 @@ impl ContentSearch {
             queries,
             min_timestamp_ms,
             is_match: Box::new(is_match),
+            unpaid_holds: HashSet::new(),
             matches: HashMap::new(),
         }
     }
@@ -271,7 +274,9 @@ impl ContentSearch {
     }
 
     pub fn add_payment(&mut self, payment: &PaymentReceipt) {
-        if !payment.is_settled() || payment.timestamp_ms() < self.min_timestamp_ms {
+        let may_be_paid = payment.is_settled()
+            || (payment.is_open_hold() && !self.unpaid_holds.contains(&payment.receipt.cursor));
+        if !may_be_paid || payment.timestamp_ms() < self.min_timestamp_ms {
             return;
         }
         let content = payment.payment.content();

@@ -527,6 +527,7 @@ async fn a_payment_that_the_position_omits_does_not_close_a_gap() {
     let omitted = PaymentReceipt {
         payment: build_payment(2),
         receipt: pay_without_guard(&scenario.network, 2).await,
+        hold_outcome: None,
         is_repeated: true,
     };
     let first_height = scenario.gap_end.next();

@@ -3,6 +3,9 @@
 mod deadlines;
 mod failed_statuses;
 mod gaps;
+mod hold_commands;
+mod hold_faults;
+mod holds;
 mod kills;
 mod linked_groups;
 mod mixed_records;

@@ -106,6 +106,7 @@ async fn imported_payments_outlive_the_record() {
         .import_payments(vec![PaymentReceipt {
             payment,
             receipt,
+            hold_outcome: None,
             is_repeated: true,
         }])
         .await

@@ -15,7 +15,8 @@ use super::omission::{ProxyResult, connect_through_handler, forward_request, sta
 use super::version_5_upgrade::upgrade_to_version_5;
 use super::*;
 
-/// Returns participant `index`, whose only endpoint is a proxy of validator 0. Its reads time out after 3 s.
+/// Returns participant `index`, whose only endpoint is a proxy of validator 0. Its timeouts are 3 s for
+/// a read, and 6 s for a submission.
 pub async fn connect_to_one_server<F: Future<Output = ProxyResult> + Send + 'static>(
     network: &Network,
     index: u32,
@@ -27,6 +28,7 @@ pub async fn connect_to_one_server<F: Future<Output = ProxyResult> + Send + 'sta
     let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
     options.endpoints.truncate(1);
     options.read_timeout = Duration::from_secs(3);
+    options.submit_timeout = Duration::from_secs(6);
     let proxy_url = start_proxy(move |request| handle_request(url.clone(), request));
     options.endpoints[0].url = Some(proxy_url.await);
     Participant::from_client(Client::new(genesis, options).unwrap(), &config_path).unwrap()
@@ -36,7 +38,7 @@ pub async fn connect_to_one_server<F: Future<Output = ProxyResult> + Send + 'sta
 pub async fn forge_pages(
     url: String,
     request: Request<Incoming>,
-    edit_page: fn(&mut RangePage),
+    edit_page: impl Fn(&mut RangePage),
 ) -> ProxyResult {
     let (mut head, body) = forward_request(url, request, true).await?.into_parts();
     let mut body = body.collect().await?.to_bytes();
@@ -51,7 +53,7 @@ pub async fn forge_pages(
     Ok(Response::from_parts(head, Full::new(body)))
 }
 
-fn remove_receipts(page: &mut RangePage) {
+pub fn remove_receipts(page: &mut RangePage) {
     page.entries.clear();
     page.claims.blocks.retain(|block| block.receipts.is_empty());
 }
@@ -63,7 +65,7 @@ fn understate_count(page: &mut RangePage) {
 }
 
 /// Every page is valid, and none advances.
-fn remove_claims(page: &mut RangePage) {
+pub fn remove_claims(page: &mut RangePage) {
     if !page.entries.is_empty() {
         remove_receipts(page);
         page.head = None;

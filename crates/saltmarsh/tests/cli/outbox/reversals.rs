@@ -90,6 +90,7 @@ pub async fn pay_without_reference(network: &Network, number: u32) -> PaymentRec
     PaymentReceipt {
         payment,
         receipt: receipt.unwrap(),
+        hold_outcome: None,
         is_repeated: true,
     }
 }
@@ -334,6 +335,7 @@ async fn finds_a_payment_below_the_last_one_of_a_record_without_anchors_after_a_
     let later = PaymentReceipt {
         payment: build_payment(2),
         receipt: pay_without_guard(&network, 2).await,
+        hold_outcome: None,
         is_repeated: true,
     };
     let outbox = open_outbox(&network, STATE_DIRECTORY).await;

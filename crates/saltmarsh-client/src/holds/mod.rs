@@ -1,0 +1,164 @@
+//! Holds: transfers that reserve their amount until the payee's bank accepts or rejects them.
+//! `examples/two_banks.rs` shows both banks.
+
+mod outcome;
+mod watcher;
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use saltmarsh_api::{Cursor, FeedEntry};
+use saltmarsh_types::{
+    BatchContent, HoldResult, Outcome, ProtocolVersion, RangeSubject, RejectionReason, Resolution,
+    Transfer, TransferOptions,
+};
+
+pub use outcome::HoldOutcome;
+pub(crate) use watcher::HoldWatcher;
+
+use crate::participant::TRANSFERS_PER_BATCH;
+use crate::{
+    ClientError, FeedOptions, Participant, RangeEnd, RangeStart, SubmitError, TransferReceipt,
+};
+
+impl Participant {
+    /// Reserves the amount of `transfer`, which needs a reference, for `timeout`. That is at most
+    /// `batch_ttl_ms`. If the outcome is `held`, [`Self::wait_for_hold`] takes the receipt's cursor.
+    ///
+    /// Calling it twice opens two holds. An [`Outbox`](crate::outbox::Outbox) prevents that.
+    pub async fn send_hold(
+        &self,
+        transfer: Transfer,
+        timeout: Duration,
+    ) -> Result<TransferReceipt, SubmitError> {
+        let deadline_ms = self.client().compute_deadline_ms(timeout).await;
+        let options = TransferOptions {
+            deadline_ms: Some(deadline_ms.map_err(SubmitError::NotSent)?),
+            is_hold: true,
+            ..*transfer.options
+        };
+        self.send_transfer(transfer.with_options(options)).await
+    }
+
+    /// Waits until this participant's feed proves how the hold at `cursor` has ended. The payer's bank
+    /// and the payee's get the same outcome. Concurrent calls share their requests.
+    ///
+    /// After an error, the hold may have been accepted.
+    pub async fn wait_for_hold(&self, cursor: Cursor) -> Result<HoldOutcome, ClientError> {
+        Ok(self.holds.wait_for_hold(cursor).await?.1)
+    }
+
+    /// Returns the hold at `cursor` of this participant's feed. It may be closed by now.
+    pub async fn get_hold(&self, cursor: Cursor) -> Result<FeedEntry, ClientError> {
+        let mut feed = self.client().open_feed(FeedOptions {
+            cursor,
+            participant: Some(self.id()),
+            include_holds: true,
+            ..FeedOptions::default()
+        });
+        let is_hold = |entry: &FeedEntry| (entry.cursor, entry.outcome) == (cursor, Outcome::Held);
+        let entries = feed.next_final_page().await?;
+        entries
+            .into_iter()
+            .find(is_hold)
+            .ok_or(ClientError::NoHold(cursor))
+    }
+
+    /// Returns the open holds that other participants have sent to this one. A feed with
+    /// [`FeedOptions::include_holds`] has the later ones, from the returned cursor.
+    pub async fn list_incoming_holds(&self) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
+        let client = self.client();
+        let height = client.confirm_finalized_height().await?;
+        let parameters = client.genesis().parameters();
+        let (_, now_ms) = client.shared.finality.get_latest_block();
+        // An earlier hold has expired.
+        let start_ms =
+            now_ms.saturating_sub(parameters.batch_ttl_ms + parameters.max_clock_skew_ms);
+        let upgrade = client.shared.finality.find_upgrade(ProtocolVersion::V5);
+        let start = match upgrade.zip(client.find_first_proven_cursor()) {
+            Some(((_, upgraded_at_ms), _)) if upgraded_at_ms < start_ms => {
+                RangeStart::TimeMs(start_ms)
+            }
+            Some((_, first_cursor)) => RangeStart::Cursor(first_cursor),
+            None => return Ok((Vec::new(), Cursor::from_height(height.next()))),
+        };
+        let subject = RangeSubject::Feed(self.id());
+        let range = client.get_range_proof(subject, start, RangeEnd::Height(height));
+        let range = range.await?.contents;
+        let results = range.list_hold_results();
+        let holds = (range.receipts().iter())
+            .filter(|own| results.get(&own.cursor) == Some(&HoldResult::Open))
+            .filter(|own| own.receipt.batch_key.participant != self.id())
+            .filter_map(|own| FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt));
+        Ok((holds.collect(), range.cursors().end))
+    }
+
+    /// Accepts `hold`, whose payee this participant owns. See [`Self::resolve_holds`].
+    pub async fn accept_hold(&self, hold: &FeedEntry) -> Result<HoldOutcome, SubmitError> {
+        let resolution = Resolution::new(hold.cursor, hold.to_transfer(), None);
+        self.resolve_holds(&[resolution]).await.remove(0)
+    }
+
+    /// Rejects `hold`, whose payee this participant owns. See [`Self::resolve_holds`].
+    pub async fn reject_hold(
+        &self,
+        hold: &FeedEntry,
+        reason: RejectionReason,
+    ) -> Result<HoldOutcome, SubmitError> {
+        let resolution = Resolution::new(hold.cursor, hold.to_transfer(), Some(reason));
+        self.resolve_holds(&[resolution]).await.remove(0)
+    }
+
+    /// Submits `resolutions` in batches of 1,000, and returns how each hold has ended. That differs from
+    /// the resolution if the hold was closed before. So repeating a call is safe, and gives the same outcomes.
+    ///
+    /// # Errors
+    /// After [`SubmitError::OperationRejected`], such as for a closed payee, this call has not closed the hold.
+    pub async fn resolve_holds(
+        &self,
+        resolutions: &[Resolution],
+    ) -> Vec<Result<HoldOutcome, SubmitError>> {
+        let mut results = Vec::with_capacity(resolutions.len());
+        for chunk in resolutions.chunks(TRANSFERS_PER_BATCH) {
+            let content = BatchContent::Resolutions(chunk.iter().cloned().collect());
+            match self.send_content(content).await {
+                Ok((key, execution)) => {
+                    let outcomes = chunk.iter().enumerate().map(|(index, resolution)| {
+                        self.find_hold_outcome(
+                            resolution,
+                            TransferReceipt::new(key, &execution, index),
+                        )
+                    });
+                    results.extend(join_all(outcomes).await);
+                }
+                Err(error) => results.extend(vec![Err(error); chunk.len()]),
+            }
+        }
+        results
+    }
+
+    async fn find_hold_outcome(
+        &self,
+        resolution: &Resolution,
+        receipt: TransferReceipt,
+    ) -> Result<HoldOutcome, SubmitError> {
+        if let Some(outcome) = HoldOutcome::from_resolution(resolution.decision, receipt) {
+            return Ok(outcome);
+        }
+        let (key, outcome, cursor) = (
+            receipt.batch_key,
+            receipt.outcome,
+            resolution.decision.hold_cursor,
+        );
+        if outcome != Outcome::HoldNotOpen {
+            return Err(SubmitError::OperationRejected { key, outcome });
+        }
+        match self.holds.wait_for_hold(cursor).await {
+            Ok((hold, outcome)) if hold.to_transfer() == resolution.transfer => Ok(outcome),
+            Ok(_) | Err(ClientError::NoHold(_)) => {
+                Err(SubmitError::OperationRejected { key, outcome })
+            }
+            Err(cause) => Err(SubmitError::Unresolved { key, cause }),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Finds the outcomes of any number of holds with one reader of a participant's proven feed.
+//!
+//! A hold has expired only if consecutive pages lead from its own receipt to a block beyond its deadline,
+//! without a closing resolution. Neither a clock nor a later header shows that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltmarsh_api::{Cursor, FeedEntry};
+use saltmarsh_types::{Outcome, ParticipantId, VerifiedRange};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use super::HoldOutcome;
+use crate::{Client, ClientError, FeedOptions, TransferReceipt};
+
+/// The hold's entry, and its outcome.
+type WatchResult = Result<(FeedEntry, HoldOutcome), ClientError>;
+
+struct Watch {
+    /// The pages from the hold to before this cursor have no closing resolution.
+    next_cursor: Cursor,
+    /// `None` until a page has shown it.
+    hold: Option<FeedEntry>,
+    waiters: Vec<oneshot::Sender<WatchResult>>,
+}
+
+impl Watch {
+    fn send_result(self, result: &WatchResult) {
+        for waiter in self.waiters {
+            let _ = waiter.send(result.clone());
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// By the hold's cursor.
+    watches: BTreeMap<Cursor, Watch>,
+    /// It ends once no call waits.
+    reader: Option<JoinHandle<()>>,
+}
+
+impl State {
+    /// Returns the cursor of the next page, or `None` if the reader must end.
+    fn find_next_cursor(&mut self) -> Option<Cursor> {
+        self.watches.retain(|_, watch| {
+            watch.waiters.retain(|waiter| !waiter.is_closed());
+            !watch.waiters.is_empty()
+        });
+        self.reader.take_if(|_| self.watches.is_empty());
+        self.watches.values().map(|watch| watch.next_cursor).min()
+    }
+
+    fn apply_page(&mut self, page: &VerifiedRange) {
+        for own in page.receipts() {
+            let (decision, key) = (own.receipt.decision(), own.receipt.batch_key);
+            let hold_cursor = decision.map_or(own.cursor, |decision| decision.hold_cursor);
+            let Some(watch) = self.watches.get_mut(&hold_cursor) else {
+                continue;
+            };
+            let receipt = TransferReceipt {
+                batch_key: key,
+                index: own.receipt.index,
+                cursor: own.cursor,
+                timestamp_ms: own.timestamp_ms,
+                outcome: own.receipt.outcome,
+            };
+            if receipt.outcome == Outcome::Held {
+                watch.hold = FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt);
+            } else if let Some(hold) = watch.hold
+                && let Some(outcome) =
+                    decision.and_then(|decision| HoldOutcome::from_resolution(decision, receipt))
+                && let Some(watch) = self.watches.remove(&hold_cursor)
+            {
+                watch.send_result(&Ok((hold, outcome)));
+            }
+        }
+        let (cursors, end_time_ms) = (page.cursors(), page.find_end_time_ms());
+        let ended = self.watches.extract_if(..cursors.end, |_, watch| {
+            if !cursors.contains(&watch.next_cursor) && watch.next_cursor != cursors.end {
+                return false;
+            }
+            watch.next_cursor = cursors.end;
+            watch.hold.is_none_or(|hold| end_time_ms > hold.deadline_ms)
+        });
+        let header = page.finalization().header();
+        let expiry = HoldOutcome::Expired {
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+        };
+        for (cursor, watch) in ended {
+            let result = watch.hold.map(|hold| (hold, expiry));
+            watch.send_result(&result.ok_or(ClientError::NoHold(cursor)));
+        }
+    }
+
+    fn fail_watches(&mut self, error: ClientError, is_affected: impl Fn(&Watch) -> bool) {
+        let result = Err(error);
+        for (_, watch) in self.watches.extract_if(.., |_, watch| is_affected(watch)) {
+            watch.send_result(&result);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct HoldWatcher {
+    client: Client,
+    participant: ParticipantId,
+    state: Arc<Mutex<State>>,
+}
+
+impl HoldWatcher {
+    pub fn new(client: &Client, signer: ParticipantId) -> Self {
+        Self {
+            client: client.clone(),
+            participant: signer.get_feed(),
+            state: Arc::default(),
+        }
+    }
+
+    /// Fails if the feed after the hold is pruned, or does not advance within the submission timeout.
+    pub async fn wait_for_hold(&self, cursor: Cursor) -> WatchResult {
+        let (waiter, result) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            let watch = Watch {
+                next_cursor: cursor,
+                hold: None,
+                waiters: Vec::new(),
+            };
+            state
+                .watches
+                .entry(cursor)
+                .or_insert(watch)
+                .waiters
+                .push(waiter);
+            if state.reader.as_ref().is_none_or(JoinHandle::is_finished) {
+                state.reader = Some(tokio::spawn(self.clone().read_pages()));
+            }
+        }
+        result
+            .await
+            .expect("a watch ends only with a result, or without a waiting call")
+    }
+
+    async fn read_pages(self) {
+        let mut feed = self.client.open_feed(FeedOptions::default());
+        let (timeout, mut advanced_at) =
+            (self.client.shared.options.submit_timeout, Instant::now());
+        let find_next_cursor = || self.state.lock().find_next_cursor();
+        while let Some(cursor) = find_next_cursor() {
+            let result = feed.read_proven_page(self.participant, cursor, true).await;
+            let mut state = self.state.lock();
+            let last_error = match result {
+                Ok(page) => {
+                    state.apply_page(&page);
+                    if !page.cursors().is_empty() {
+                        advanced_at = Instant::now();
+                    }
+                    None
+                }
+                Err(ClientError::Timeout { last_error, .. }) => last_error,
+                Err(error) => {
+                    state.fail_watches(error, |watch| watch.next_cursor.height == cursor.height);
+                    continue;
+                }
+            };
+            if advanced_at.elapsed() > timeout {
+                state.fail_watches(
+                    ClientError::Timeout {
+                        timeout,
+                        last_error,
+                    },
+                    |_| true,
+                );
+                advanced_at = Instant::now();
+            }
+        }
+    }
+}
