@@ -92,8 +92,8 @@ impl ArchiverConfig {
 pub struct Archiver {
     config: ArchiverConfig,
     services: Arc<Services>,
-    releaser: WalReleaser,
-    restart_files: RestartFiles,
+    /// `None` in a follower, which has no WAL.
+    wal: Option<(WalReleaser, RestartFiles)>,
     stored_process_ids: ProcessIds,
     next_flush_at: Duration,
     /// Computed checkpoints without a snapshot, by height. The first one is being written if it is final.
@@ -108,7 +108,7 @@ impl Archiver {
         config: ArchiverConfig,
         own_id: ValidatorId,
         services: Arc<Services>,
-        wal: &Wal,
+        wal: Option<&Wal>,
         now: Now,
     ) -> Self {
         let phase = config.flush_interval * (own_id.0 % FLUSH_PHASE_COUNT) / FLUSH_PHASE_COUNT;
@@ -116,8 +116,7 @@ impl Archiver {
         Self {
             config,
             services,
-            releaser: wal.get_releaser(),
-            restart_files: wal.get_restart_files(),
+            wal: wal.map(|wal| (wal.get_releaser(), wal.get_restart_files())),
             stored_process_ids,
             next_flush_at: now.monotonic + phase,
             checkpoints: Vec::new(),
@@ -180,8 +179,10 @@ impl Archiver {
     /// Stores the peers' process IDs for a restart report, if they have changed.
     pub fn save_process_ids(&mut self) -> Result<(), StorageError> {
         let ids = self.services.peer_process_ids.lock().clone();
-        if ids != self.stored_process_ids {
-            self.restart_files.write_peer_process_ids(&ids)?;
+        if let Some((_, restart_files)) = &self.wal
+            && ids != self.stored_process_ids
+        {
+            restart_files.write_peer_process_ids(&ids)?;
             self.stored_process_ids = ids;
         }
         Ok(())
@@ -196,8 +197,9 @@ impl Archiver {
 
     fn release_wal_records(&self) {
         let durable_tip = self.services.block_store.get_durable_tip();
-        self.releaser
-            .release(get_retention_key((durable_tip.epoch, durable_tip.view)));
+        if let Some((releaser, _)) = &self.wal {
+            releaser.release(get_retention_key((durable_tip.epoch, durable_tip.view)));
+        }
     }
 
     /// Keeps the payloads that a restart or a peer replays from the older snapshot.

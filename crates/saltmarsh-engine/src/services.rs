@@ -63,7 +63,7 @@ impl Services {
         self.may_regain_pruned_history.load(Ordering::Acquire)
     }
 
-    /// Whether this validator and the members connected to it form a quorum.
+    /// Whether this validator and the members connected to it form a quorum. A follower needs one source.
     pub fn has_connected_quorum(&self) -> bool {
         self.has_connected_quorum.load(Ordering::Acquire)
     }
@@ -75,6 +75,9 @@ impl Services {
 
     fn is_quorum_connected(&self, validators: &ValidatorSet) -> bool {
         let positions = self.peer_positions.lock();
+        if self.own_id.is_none() {
+            return !positions.is_empty();
+        }
         let members = validators.members().iter();
         let connected_count = members
             .filter(|member| Some(member.id) == self.own_id || positions.contains_key(&member.id))
@@ -84,7 +87,8 @@ impl Services {
 
     /// Whether a quorum of `validators`, or of the set of an earlier call, has been connected since
     /// the start. Peers connect only within one incarnation, and a quorum includes an honest signer
-    /// of any restart. Until then, a peer's finalization may be of a reversed chain.
+    /// of any restart. Until then, a peer's finalization may be of a reversed chain. A follower may
+    /// store such blocks, because it serves only recent ones, and never votes.
     pub(crate) fn confirm_incarnation(&self, validators: &ValidatorSet) -> bool {
         let flag = &self.is_incarnation_confirmed;
         if !flag.load(Ordering::Acquire) && self.is_quorum_connected(validators) {

@@ -84,6 +84,18 @@ impl Chain {
         Ok(())
     }
 
+    /// Runs [`Self::apply_snapshot`] and enters its epoch, unless the state is at least as recent.
+    pub(crate) fn install_snapshot(
+        &mut self,
+        manifest: &SnapshotManifest,
+        ledger: Ledger,
+    ) -> Result<(), EngineError> {
+        if self.is_behind_snapshot(manifest) {
+            self.apply_snapshot(manifest, ledger)?;
+        }
+        self.update_epoch()
+    }
+
     /// Whether the snapshot of `manifest` is more recent than the ledger's state.
     pub(crate) fn is_behind_snapshot(&self, manifest: &SnapshotManifest) -> bool {
         self.get_finalized_header().height < manifest.header().height

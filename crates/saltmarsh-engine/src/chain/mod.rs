@@ -172,7 +172,7 @@ impl Chain {
     }
 
     /// Replays the stored blocks, and makes the ledger's epoch the current one (E2).
-    pub(crate) fn update_epoch(&mut self) -> Result<(), EngineError> {
+    pub fn update_epoch(&mut self) -> Result<(), EngineError> {
         self.replay_stored_blocks()?;
         if self.has_epoch_ended() {
             // A restart must never resume an epoch before the one of the WAL's latest votes.
@@ -188,14 +188,20 @@ impl Chain {
     }
 
     /// Records the claim of the connected `peer`, from which catch-up selects its sources.
-    pub(crate) fn set_peer_position(&mut self, peer: ValidatorId, position: PeerPosition) {
+    pub fn set_peer_position(&mut self, peer: ValidatorId, position: PeerPosition) {
         let previous = self.services.peer_positions.lock().insert(peer, position);
         self.have_peers_changed |= previous.is_none();
     }
 
-    pub(crate) fn remove_peer(&mut self, peer: ValidatorId) {
+    pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.services.peer_positions.lock().remove(&peer);
         self.have_peers_changed = true;
+    }
+
+    /// Removes the batches that are final or invalid from the mempool. In a validator, consensus does.
+    pub fn update_mempool(&self) {
+        let tip = self.services.ledger.get_state().digest();
+        self.services.mempool.set_tip(&self.ledger, &tip);
     }
 
     /// Updates the flags of [`Services`]. Clients are served only if `is_serving_allowed` and a

@@ -532,7 +532,7 @@ fn find_pruned_heights(
         )
     })?;
     let ends = pruned_claims.iter().map(|record| record.pruned_heights.end);
-    let end_height = find_credible_claim(ends, step.validators.max_faulty())
+    let end_height = find_credible_claim(ends, step.max_faulty)
         .min(shortest_claim.pruned_heights.end);
     let last_height = end_height
         .previous()

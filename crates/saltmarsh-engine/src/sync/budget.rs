@@ -69,6 +69,8 @@ pub(super) struct Budget {
     peers: BTreeMap<ValidatorId, PeerBudget>,
     /// The link's measured capacity beyond `upload_bytes_per_second`.
     pub spare_bytes_per_second: u64,
+    /// Whether the limits are the network's, of which each validator enforces its share.
+    pub is_divided: bool,
     uploaded_bytes: TokenBucket,
     shared_bytes: TokenBucket,
     /// The number of validators between which the network's limits are divided.
@@ -88,6 +90,7 @@ impl Budget {
             config,
             peers: BTreeMap::new(),
             spare_bytes_per_second: 0,
+            is_divided: true,
             uploaded_bytes: TokenBucket::default(),
             shared_bytes: TokenBucket::default(),
             server_count: 1,
@@ -100,7 +103,9 @@ impl Budget {
 
     /// Adapts the accounts to the chain. Call it in a step before the other methods.
     pub fn measure_chain(&mut self, step: &Step) -> Result<()> {
-        self.server_count = (step.validators.validator_count() as u64 - 1).max(1);
+        if self.is_divided {
+            self.server_count = (step.validators.validator_count() as u64 - 1).max(1);
+        }
         let (tip_height, checkpoint_height) = (step.tip.height, step.tip.checkpoint_height);
         if tip_height <= self.measured_height {
             return Ok(());

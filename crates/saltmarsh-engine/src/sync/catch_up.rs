@@ -527,7 +527,7 @@ impl CatchUp {
                     || requester
                         .list_pruned_claims(Purpose::Blocks, state_height.next())
                         .len()
-                        > step.validators.max_faulty()
+                        > step.max_faulty
             }
         };
         if should_start {
@@ -603,7 +603,7 @@ impl CatchUp {
         }
     }
 
-    fn emit_import(&mut self, step: &mut Step, height: Height, content: ImportContent) {
+    pub fn emit_import(&mut self, step: &mut Step, height: Height, content: ImportContent) {
         self.queued_height = self.queued_height.max(height);
         step.output
             .imports

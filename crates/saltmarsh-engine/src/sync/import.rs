@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use saltmarsh_ledger::{Ledger, SnapshotManifest};
-use saltmarsh_types::{ExecutedBlock, Finalization};
+use saltmarsh_types::{Digest, ExecutedBlock, Finalization};
 
-use crate::{EngineError, Now, Validator};
+use crate::{Chain, EngineError, Now, Validator};
 
 /// Largest number of [`Import`]s of one synchronizer that exist at a time.
 pub const MAX_PENDING_IMPORTS: usize = 2;
@@ -15,7 +15,7 @@ pub(super) enum ImportContent {
     Snapshot(Arc<SnapshotManifest>, Box<Ledger>),
 }
 
-/// The input of [`Validator::apply_import`]. A dropped import is downloaded again.
+/// The input of [`ChainWriter::apply_import`]. A dropped import is downloaded again.
 pub struct Import {
     content: ImportContent,
     permit: Arc<()>,
@@ -57,5 +57,37 @@ impl Validator {
         };
         drop(import.permit);
         result
+    }
+}
+
+/// The owner of a [`Chain`], as the tasks that compute its inputs see it.
+pub trait ChainWriter {
+    fn apply_import(&mut self, now: Now, import: Import) -> Result<(), EngineError>;
+
+    fn handle_state_root(&mut self, block_digest: Digest, state_root: Digest);
+}
+
+impl ChainWriter for Validator {
+    fn apply_import(&mut self, now: Now, import: Import) -> Result<(), EngineError> {
+        Self::apply_import(self, now, import)
+    }
+
+    fn handle_state_root(&mut self, block_digest: Digest, state_root: Digest) {
+        Self::handle_state_root(self, block_digest, state_root);
+    }
+}
+
+impl ChainWriter for Chain {
+    fn apply_import(&mut self, _now: Now, import: Import) -> Result<(), EngineError> {
+        let result = match import.content {
+            ImportContent::Blocks(blocks, finalization) => self.import_blocks(&blocks, finalization),
+            ImportContent::Snapshot(manifest, ledger) => self.install_snapshot(&manifest, *ledger),
+        };
+        drop(import.permit);
+        result
+    }
+
+    fn handle_state_root(&mut self, block_digest: Digest, state_root: Digest) {
+        Self::handle_state_root(self, block_digest, state_root);
     }
 }

@@ -125,7 +125,7 @@ impl Response {
     }
 }
 
-fn write_variant(output: &mut Vec<u8>, tag: u8, fields: &[&dyn Encode]) {
+pub(super) fn write_variant(output: &mut Vec<u8>, tag: u8, fields: &[&dyn Encode]) {
     output.push(tag);
     fields.iter().for_each(|field| field.encode(output));
 }

@@ -11,6 +11,7 @@ mod catch_up;
 mod config;
 mod conflicts;
 mod download_rate;
+mod following;
 mod fork_probe;
 mod import;
 mod message;
@@ -25,7 +26,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{cmp, mem};
+use std::mem;
 
 use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
 use saltmarsh_types::{Epoch, Finalization, Header, Height, ValidatorId, ValidatorSet};
@@ -35,13 +36,15 @@ use self::backfill::Backfill;
 use self::catch_up::CatchUp;
 pub use self::config::{ServerLimits, SyncConfig};
 use self::conflicts::Conflicts;
+use self::following::Subscription;
+pub use self::following::{FollowerMessage, FollowerServer, MAX_FORWARDED_BATCHES};
 use self::fork_probe::ForkProbe;
-pub use self::import::{Import, MAX_PENDING_IMPORTS};
+pub use self::import::{ChainWriter, Import, MAX_PENDING_IMPORTS};
 pub use self::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncMessage};
 use self::requester::Requester;
 use self::restart_exchange::RestartExchange;
 use self::server::Server;
-use crate::{EngineConfig, EngineError, Now, Services};
+use crate::{ArchiverConfig, EngineConfig, EngineError, Now, Services};
 
 /// The caller sends no response to a peer that has left more than this unread.
 pub const MAX_UNREAD_BYTES: usize = 64 << 10;
@@ -72,13 +75,16 @@ pub struct SyncProgress {
     pub downloaded_bytes: u64,
     pub served_bytes: u64,
     pub suspension_count: u64,
+    /// The source from which a follower gets new blocks.
+    pub subscribed_source: Option<ValidatorId>,
 }
 
 /// What the caller must do after a step.
 #[derive(Default)]
 pub struct SyncOutput {
     pub messages: Vec<(ValidatorId, SyncMessage)>,
-    /// Pass each, in order, to [`Validator::apply_import`](crate::Validator::apply_import).
+    pub follower_messages: Vec<(ValidatorId, FollowerMessage)>,
+    /// Pass each, in order, to [`ChainWriter::apply_import`].
     pub imports: Vec<Import>,
     /// In order, the bytes that the lane must read of each peer beyond its rate. 0 withdraws the peer's grant.
     pub read_grants: Vec<(ValidatorId, usize)>,
@@ -112,10 +118,50 @@ struct Step<'a> {
     credible_height: Height,
     credible_epoch: Epoch,
     max_claimed_epoch: Epoch,
+    /// More peers than this must say that they have pruned a block.
+    max_faulty: usize,
     output: SyncOutput,
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
+    /// Returns a step without peers.
+    fn read_state(
+        config: &SyncConfig,
+        services: &'a Services,
+        now: Now,
+        pending_import_count: usize,
+    ) -> Self {
+        // The consensus thread writes in the order of these reads, so a concurrent finalization
+        // never looks like a missing finalization or a gap.
+        let tip = services.block_store.get_tip();
+        let finalization = services.block_store.get_latest_finalization();
+        let missing = services.block_store.list_missing_ranges();
+        let state = services.ledger.get_state();
+        Self {
+            services,
+            now: now.monotonic,
+            unix_ms: now.unix_ms,
+            pending_import_count,
+            tip_changed_at: now.monotonic,
+            is_tip_certified: finalization.map_or(Height(0), |latest| latest.header.height)
+                >= tip.height,
+            tip,
+            missing,
+            ledger_height: state.height(),
+            validators: state.validator_set().clone(),
+            latest_validators: state.validator_set().clone(),
+            claims: BTreeMap::new(),
+            credible_height: Height(0),
+            credible_epoch: Epoch(0),
+            max_claimed_epoch: Epoch(0),
+            max_faulty: state.validator_set().max_faulty(),
+            output: SyncOutput {
+                deadline: now.monotonic + config.poll_interval,
+                ..SyncOutput::default()
+            },
+        }
+    }
+
     fn schedule_step(&mut self, time: Duration) {
         self.output.deadline = self.output.deadline.min(time);
     }
@@ -161,6 +207,8 @@ pub struct Synchronizer {
     conflicts: Conflicts,
     restart_exchange: RestartExchange,
     server: Server,
+    /// Present exactly in a follower.
+    subscription: Option<Subscription>,
     tip_height: Height,
     tip_changed_at: Duration,
     suspensions: BTreeMap<ValidatorId, Duration>,
@@ -170,9 +218,19 @@ pub struct Synchronizer {
 impl Synchronizer {
     /// `seed` must be random, so that request IDs do not repeat across restarts.
     pub fn new(engine_config: &EngineConfig, services: Arc<Services>, seed: u64, now: Now) -> Self {
-        let config = engine_config.sync;
+        Self::from_configs(engine_config.sync, engine_config.archiver, services, seed, now)
+    }
+
+    /// `services` belongs to a follower if it has no validator.
+    pub(crate) fn from_configs(
+        config: SyncConfig,
+        archiver_config: ArchiverConfig,
+        services: Arc<Services>,
+        seed: u64,
+        now: Now,
+    ) -> Self {
         let tip_height = services.block_store.get_tip().height;
-        let mut backfill = Backfill::new(config, engine_config.archiver);
+        let mut backfill = Backfill::new(config, archiver_config);
         backfill.rescan_checkpoints(&services, tip_height);
         Self {
             config,
@@ -183,6 +241,7 @@ impl Synchronizer {
             conflicts: Conflicts::default(),
             restart_exchange: RestartExchange::new(config, seed),
             server: Server::new(config),
+            subscription: services.own_id.is_none().then(Subscription::default),
             tip_height,
             tip_changed_at: now.monotonic,
             suspensions: BTreeMap::new(),
@@ -231,6 +290,7 @@ impl Synchronizer {
         }
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
+        self.import_received_blocks(now, &mut step)?;
         self.requester.expire_requests(&step);
         (self.requester.download_rate).update_range_bytes(step.now, step.claims.len());
         self.requester.retransmit_requests(&mut step);
@@ -247,7 +307,14 @@ impl Synchronizer {
         }
         self.backfill
             .step(&mut step, &mut self.requester, self.catch_up.is_active())?;
-        self.progress.served_bytes += self.server.step(&mut step)? as u64;
+        match &mut self.subscription {
+            Some(subscription) => {
+                subscription.update_stream(&mut step, self.catch_up.is_active());
+                self.progress.subscribed_source = subscription.source();
+            }
+            None => self.progress.served_bytes += self.server.step(&mut step)? as u64,
+        }
+        step.output.suspensions = mem::take(&mut self.suspensions).into_iter().collect();
 
         self.progress.phase = if step.missing.is_empty() {
             SyncPhase::Idle
@@ -268,61 +335,28 @@ impl Synchronizer {
     }
 
     fn begin_step<'a>(&mut self, now: Now, services: &'a Services) -> Step<'a> {
-        // The consensus thread writes in the order of these reads, so a concurrent finalization
-        // never looks like a missing finalization or a gap.
         let pending_import_count = self.catch_up.permits.get_pending_count();
-        let tip = services.block_store.get_tip();
-        let finalization = services.block_store.get_latest_finalization();
-        let missing = services.block_store.list_missing_ranges();
-        let state = services.ledger.get_state();
-        if mem::replace(&mut self.tip_height, tip.height) != tip.height {
+        let mut step = Step::read_state(&self.config, services, now, pending_import_count);
+        if mem::replace(&mut self.tip_height, step.tip.height) != step.tip.height {
             self.tip_changed_at = now.monotonic;
         }
-        let positions = services.get_peer_positions();
-        let latest_validators =
-            cmp::max_by_key(self.catch_up.validators(), state.validator_set(), |set| {
-                set.epoch()
-            });
-        Step {
-            services,
-            now: now.monotonic,
-            unix_ms: now.unix_ms,
-            pending_import_count,
-            tip_changed_at: self.tip_changed_at,
-            is_tip_certified: finalization.map_or(Height(0), |latest| latest.header.height)
-                >= tip.height,
-            tip,
-            missing,
-            ledger_height: state.height(),
-            validators: state.validator_set().clone(),
-            credible_height: find_credible_member_claim(
-                positions
-                    .iter()
-                    .map(|(&peer, position)| (peer, position.finalized_height)),
-                latest_validators,
-            ),
-            credible_epoch: find_credible_member_claim(
-                positions
-                    .iter()
-                    .map(|(&peer, position)| (peer, position.epoch)),
-                latest_validators,
-            ),
-            latest_validators: latest_validators.clone(),
-            max_claimed_epoch: positions
-                .values()
-                .map(|position| position.epoch)
-                .max()
-                .unwrap_or_default(),
-            claims: positions
-                .into_iter()
-                .map(|(peer, position)| (peer, position.finalized_height))
-                .collect(),
-            output: SyncOutput {
-                suspensions: mem::take(&mut self.suspensions).into_iter().collect(),
-                deadline: now.monotonic + self.config.poll_interval,
-                ..SyncOutput::default()
-            },
+        step.tip_changed_at = self.tip_changed_at;
+        if self.catch_up.validators().epoch() > step.validators.epoch() {
+            step.latest_validators = self.catch_up.validators().clone();
         }
+        let positions = services.get_peer_positions();
+        let list_heights = || (positions.iter()).map(|(&peer, position)| (peer, position.finalized_height));
+        let list_epochs = || positions.iter().map(|(&peer, position)| (peer, position.epoch));
+        step.claims = list_heights().collect();
+        step.max_claimed_epoch = list_epochs().map(|claim| claim.1).max().unwrap_or_default();
+        if self.subscription.is_some() {
+            // Any number of sources may be faulty, so no claim is credible.
+            step.max_faulty = positions.len().saturating_sub(1);
+        } else {
+            step.credible_height = find_credible_member_claim(list_heights(), &step.latest_validators);
+            step.credible_epoch = find_credible_member_claim(list_epochs(), &step.latest_validators);
+        }
+        step
     }
 }
 

@@ -1,13 +1,26 @@
 //! Passes each input of the sync lane to its component, and suspends the senders of invalid ones.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use saltmarsh_types::{Decode, ValidatorId};
+use saltmarsh_types::{Decode, Finalization, Header, ValidatorId};
 
 use super::requester::Purpose;
 use super::verify::{Verified, Violation};
-use super::{Request, SyncMessage, Synchronizer};
+use super::{FollowerMessage, Request, Step, SyncMessage, Synchronizer};
 use crate::fork::{check_headers, is_reversed, is_skipped_by_restart};
-use crate::{EngineError, Now, PeerEvent};
+use crate::{EngineError, Now, PeerEvent, Services};
+
+/// A peer of another incarnation gets only the restart records, and the transitions to their signers.
+pub(super) fn is_permitted_for_foreign_peer(services: &Services, request: Request) -> bool {
+    let signer_epoch = services.block_store.restart_history().signer_epoch();
+    match request {
+        Request::Finalization { epoch, .. } if epoch < signer_epoch => {
+            request == Request::build_transition_request(epoch)
+        }
+        _ => request == Request::Restarts,
+    }
+}
 
 impl Synchronizer {
     /// Handles an event of the sync lane.
@@ -29,6 +42,14 @@ impl Synchronizer {
         bytes: Bytes,
     ) -> Result<(), EngineError> {
         if self.suspensions.contains_key(&peer) {
+            return Ok(());
+        }
+        if let Some(subscription) = &mut self.subscription
+            && FollowerMessage::matches_type(&bytes)
+        {
+            if let Err(cause) = subscription.handle_message(peer, bytes) {
+                self.suspend_peer(now, peer, &cause);
+            }
             return Ok(());
         }
         let size_bytes = bytes.len();
@@ -55,18 +76,10 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// A peer of another incarnation gets only the restart records, and the transitions to their signers.
     fn handle_foreign_message(&mut self, now: Now, peer: ValidatorId, bytes: Bytes) {
-        let signer_epoch = self.services.block_store.restart_history().signer_epoch();
         let result = match SyncMessage::from_bytes(bytes) {
             Ok(SyncMessage::Request { id, request }) => {
-                let is_permitted = match request {
-                    Request::Finalization { epoch, .. } if epoch < signer_epoch => {
-                        request == Request::build_transition_request(epoch)
-                    }
-                    _ => request == Request::Restarts,
-                };
-                if !is_permitted {
+                if !is_permitted_for_foreign_peer(&self.services, request) {
                     return;
                 }
                 self.server.queue_request(now.monotonic, peer, id, request)
@@ -90,13 +103,12 @@ impl Synchronizer {
         verified: Verified,
         size_bytes: usize,
     ) -> Result<Result<(), Violation>, EngineError> {
-        let (block_store, headers) = (&self.services.block_store, verified.list_headers());
-        let history = block_store.restart_history();
-        if let Some(header) = headers.iter().find(|header| is_reversed(&history, header)) {
-            return Ok(Err(Violation::ReversedBlock(header.height)));
+        let headers = verified.list_headers();
+        if let Err(cause) = self.check_incarnation(&headers) {
+            return Ok(Err(cause));
         }
         if let Verified::Finalization(finalization, _) = &verified
-            && is_skipped_by_restart(block_store, &finalization.header)?
+            && is_skipped_by_restart(&self.services.block_store, &finalization.header)?
         {
             return Ok(Err(Violation::ReversedBlock(finalization.header.height)));
         }
@@ -109,11 +121,8 @@ impl Synchronizer {
             _ if purpose.is_backfill() => None,
             _ => self.catch_up.target(),
         };
-        match check_headers(block_store, &headers, finalization) {
-            Err(EngineError::Forked(fork)) => {
-                return (self.conflicts).add_conflict(now.monotonic, &self.services, peer, fork);
-            }
-            result => result?,
+        if let Some(result) = self.find_conflict(now, peer, &headers, finalization.cloned())? {
+            return Ok(result);
         }
         self.progress.downloaded_bytes += size_bytes as u64;
         if purpose == Purpose::ForkProbe {
@@ -131,6 +140,62 @@ impl Synchronizer {
         Ok(Ok(()))
     }
 
+    fn check_incarnation(&self, headers: &[&Header]) -> Result<(), Violation> {
+        let history = self.services.block_store.restart_history();
+        let reversed = headers.iter().find(|header| is_reversed(&history, header));
+        reversed.map_or(Ok(()), |header| Err(Violation::ReversedBlock(header.height)))
+    }
+
+    /// Returns `None` if `headers` agree with the stored chain, and otherwise whether `peer` is at fault.
+    fn find_conflict(
+        &mut self,
+        now: Now,
+        peer: ValidatorId,
+        headers: &[&Header],
+        finalization: Option<Arc<Finalization>>,
+    ) -> Result<Option<Result<(), Violation>>, EngineError> {
+        match check_headers(&self.services.block_store, headers, finalization.as_ref()) {
+            Err(EngineError::Forked(fork)) => {
+                let result = (self.conflicts).add_conflict(now.monotonic, &self.services, peer, fork);
+                result.map(Some)
+            }
+            result => result.map(|()| None),
+        }
+    }
+
+    /// Imports the blocks of a follower's subscription, unless they are of a reversed or forked chain.
+    pub(super) fn import_received_blocks(&mut self, now: Now, step: &mut Step) -> Result<(), EngineError> {
+        let Some(subscription) = &mut self.subscription else {
+            return Ok(());
+        };
+        let Some(peer) = subscription.source() else {
+            return Ok(());
+        };
+        let result = match subscription.take_blocks(step) {
+            Ok(Some(received)) => {
+                let headers = Vec::from_iter(received.blocks.iter().map(|block| &block.header));
+                let finalization = received.finalization.clone();
+                let anchor = [&finalization.header];
+                let conflict = match self.check_incarnation(&[&headers, &anchor[..]].concat()) {
+                    Ok(()) => self.find_conflict(now, peer, &headers, Some(finalization))?,
+                    error => Some(error),
+                };
+                conflict.unwrap_or_else(|| {
+                    let last_height = received.blocks[received.blocks.len() - 1].header.height;
+                    (self.catch_up).emit_import(step, last_height, received.into_import());
+                    step.pending_import_count += 1;
+                    Ok(())
+                })
+            }
+            result => result.map(drop),
+        };
+        if let Err(cause) = result {
+            self.suspend_peer(now, peer, &cause);
+            step.claims.remove(&peer);
+        }
+        Ok(())
+    }
+
     pub(super) fn suspend_peer(&mut self, now: Now, peer: ValidatorId, cause: &Violation) {
         tracing::warn!(peer = peer.0, %cause, "suspending a peer for a sync protocol violation");
         self.progress.suspension_count += 1;
@@ -144,5 +209,8 @@ impl Synchronizer {
         self.requester.fail_request(now.monotonic, peer);
         self.server.cancel_request(peer);
         self.conflicts.forget_conflict(peer);
+        if let Some(subscription) = &mut self.subscription {
+            subscription.handle_disconnected(peer);
+        }
     }
 }

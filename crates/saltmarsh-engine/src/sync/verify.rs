@@ -71,6 +71,8 @@ pub(super) enum Violation {
     UnprovenFork(Height),
     #[error("the peer sends requests without waiting for the responses")]
     RequestFlood,
+    #[error("the message is not permitted in this direction, or exceeds the subscription's window")]
+    UnexpectedMessage,
 }
 
 pub(super) fn verify_response(
