@@ -52,6 +52,8 @@ pub const CERTIFICATE_SESSION_HEADER: &str = "saltmarsh-certificate-session";
 /// The response header with the [`Readiness`] of a validator that is not ready, but accepts a batch
 /// or waits for its status. Another validator will probably answer sooner.
 pub const READINESS_HEADER: &str = "saltmarsh-readiness";
+/// A header of every response of a follower. Such a response must not count as a validator's.
+pub const FOLLOWER_HEADER: &str = "saltmarsh-follower";
 /// The content type of canonical binary encodings.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 pub const JSON_CONTENT_TYPE: &str = "application/json";

@@ -83,6 +83,9 @@ pub struct StatusResponse {
     /// The validator holds every payload from this height to `finalized_height`.
     pub first_available_height: Height,
     pub catch_up: Option<CatchUpProgress>,
+    /// Present exactly if the server is a follower. `validator` is then no validator's ID.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follower: Option<FollowerReport>,
     /// Absent while the validator takes no part in consensus. In protocol version 1, each view is a
     /// term.
     pub term: Option<u64>,
@@ -99,6 +102,17 @@ pub struct StatusResponse {
     /// The SHA-256 digest of each voting and transport public key whose secret key the validator has.
     #[serde(default)]
     pub key_digests: Option<Vec<Digest>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct FollowerReport {
+    /// The follower's clock minus the timestamp of its latest block. It includes the time to finality.
+    pub lag_ms: u64,
+    /// The address of the source that sends the new blocks.
+    pub source: Option<String>,
+    /// The connected sources that serve clients.
+    pub connected_source_count: u32,
 }
 
 /// A block, and when it became final on this validator.

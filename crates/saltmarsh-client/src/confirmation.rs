@@ -2,6 +2,7 @@
 //! is honest.
 
 use std::cmp::Reverse;
+use std::num::NonZeroUsize;
 
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 
@@ -68,6 +69,12 @@ impl Client {
             .map_or_else(|| self.validator_set().max_faulty() + 1, usize::from)
     }
 
+    /// Whether `validator` is a follower whose statements count for nothing. Only a client that
+    /// explicitly trusts any single endpoint accepts them.
+    pub(crate) fn is_untrusted_follower(&self, validator: ValidatorId) -> bool {
+        validator.is_follower() && self.shared.options.confirmation_count != Some(NonZeroUsize::MIN)
+    }
+
     /// Returns the validators with an endpoint whose statements count toward a confirmation.
     pub(crate) fn list_confirming_validators(&self) -> Vec<ValidatorId> {
         let (members, mut validators) = (self.validator_set(), self.list_validators());
@@ -75,7 +82,9 @@ impl Client {
         let accepts_later_members = self.shared.options.confirmation_count.is_some();
         validators.retain(|&validator| {
             members.find_member(validator).is_some()
-                || (accepts_later_members && !is_removed(&members, validator))
+                || (accepts_later_members
+                    && !is_removed(&members, validator)
+                    && !self.is_untrusted_follower(validator))
         });
         validators
     }

@@ -16,8 +16,8 @@ use hyper::body::Incoming;
 use hyper_util::client::legacy::connect::capture_connection;
 use parking_lot::Mutex;
 use saltmarsh_api::{
-    CERTIFICATE_SESSION_HEADER, ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, HealthResponse,
-    MIN_HEIGHT_WAIT_MS, READINESS_HEADER, Readiness, paths,
+    CERTIFICATE_SESSION_HEADER, ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, FOLLOWER_HEADER,
+    HealthResponse, MIN_HEIGHT_WAIT_MS, READINESS_HEADER, Readiness, paths,
 };
 use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
@@ -280,6 +280,11 @@ impl Endpoint {
                 observation.report_result(Err(cause));
             }
         })?;
+        if response.headers().contains_key(FOLLOWER_HEADER) && !validator.is_follower() {
+            let reason =
+                "it is a follower, which must not count as a validator; list it as [[follower]]";
+            return Err(self.build_connect_error(reason.to_owned()));
+        }
         let height_header = response.headers().get(FINALIZED_HEIGHT_HEADER);
         Ok(ResponseHead {
             validator,

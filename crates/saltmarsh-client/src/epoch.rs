@@ -107,7 +107,9 @@ impl Poll {
             .filter(|&validator| pool.has_access(validator) && !self.refused.contains(&validator))
             .partition(|&validator| set.find_member(validator).is_some());
         // The remaining ones have joined in a later epoch, or are about to join.
-        others.retain(|&validator| !is_removed(&set, validator));
+        others.retain(|&validator| {
+            !is_removed(&set, validator) && !client.is_untrusted_follower(validator)
+        });
         let candidates = [members.as_slice(), &others].concat();
         if let Some(count) = client.shared.options.confirmation_count {
             return self.count_answers(&candidates) >= candidates.len().clamp(1, count.get());

@@ -146,7 +146,12 @@ impl<T> Race<'_, T> {
                 .filter(|_| is_hopeless)
                 .cloned();
         };
-        let actual = count_matches(&errors, error);
+        let is_untrusted = matches!(error, ClientError::Api { validator, .. } if client.is_untrusted_follower(*validator));
+        let actual = if is_untrusted {
+            0
+        } else {
+            count_matches(&errors, error)
+        };
         let mut required = client.get_required_count(Confirmation::Configured);
         // A validator that is down may be the only one that has the history, or accepts the token.
         if !error.code().is_some_and(is_validator_specific) {

@@ -54,6 +54,7 @@ impl Default for ClientOptions {
 
 #[derive(Clone, Default)]
 pub struct EndpointOptions {
+    /// A follower has a `url`, and any unused ID from [`ValidatorId::FIRST_FOLLOWER`] on.
     pub validator: ValidatorId,
     /// By default, the validator's `api_url`: the current one. It gets the token only after the
     /// validator has signed it, and a new one only while the validator has its first voting key.
@@ -71,6 +72,14 @@ impl ClientOptions {
     /// Returns the settings of `file`, reading the token and CA files that it names.
     pub fn from_file(file: &ClientFile) -> Result<Self, FileError> {
         let mut entries = file.endpoints.clone();
+        let follower_ids = (ValidatorId::FIRST_FOLLOWER.0..).map(ValidatorId);
+        entries.extend(
+            (file.followers.iter().zip(follower_ids)).map(|(follower, validator)| EndpointEntry {
+                validator,
+                url: Some(follower.url.clone()),
+                token_file: follower.token_file.clone(),
+            }),
+        );
         if entries.is_empty() {
             entries = list_local_endpoints(&file.genesis_file)?;
         }

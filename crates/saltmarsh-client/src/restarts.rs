@@ -116,8 +116,9 @@ impl Client {
     /// Waits for `expected_count` answers. Returns them, and the last error of a validator without one.
     async fn collect_answers(&self, expected_count: usize) -> (Vec<Answer>, Option<ClientError>) {
         let endpoints = self.shared.dispatch.pool.list_endpoints();
-        let mut attempts =
-            FuturesUnordered::from_iter(endpoints.iter().cloned().map(request_history));
+        let endpoints =
+            (endpoints.iter()).filter(|endpoint| !self.is_untrusted_follower(endpoint.validator));
+        let mut attempts = FuturesUnordered::from_iter(endpoints.cloned().map(request_history));
         let started_at = Instant::now();
         let (mut answers, mut last_error) = (Vec::new(), None);
         let required_count = self.get_confirmation_count();

@@ -29,7 +29,8 @@ struct ValidatorProcess {
     child: Option<Child>,
 }
 
-/// Runs validators as `PROGRAM node --config FILE`, with their output appended to their log files.
+/// Runs validators as `PROGRAM node --config FILE`, or followers as `PROGRAM follow --config FILE`, with
+/// their output appended to their log files.
 ///
 /// Dropping the cluster kills them. On Linux, so does any exit of this process. Methods panic if
 /// `index` is not below [`Self::validator_count`].
@@ -95,8 +96,13 @@ impl LocalCluster {
         };
         let process = &mut self.processes[index];
         let mut command = Command::new(&process.program);
+        let subcommand = if self.layout.has_follower_indexes {
+            "follow"
+        } else {
+            "node"
+        };
         command
-            .args(["node", "--config"])
+            .args([subcommand, "--config"])
             .arg(self.layout.get_node_config_file(index))
             .args(&process.extra_arguments)
             .stdin(stdin)

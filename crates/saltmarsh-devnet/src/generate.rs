@@ -218,6 +218,7 @@ fn build_client_file(
                 token_file: Some(token_file.to_owned()),
             })
             .collect(),
+        followers: Vec::new(),
     }
 }
 

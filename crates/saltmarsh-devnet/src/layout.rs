@@ -7,34 +7,56 @@ use saltmarsh_api::files::OPERATOR_TOKEN_FILE_NAME;
 use saltmarsh_types::ParticipantId;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct NetworkLayout(PathBuf);
+pub struct NetworkLayout {
+    directory: PathBuf,
+    /// Whether the indexes of nodes are those of followers instead of validators.
+    pub(crate) has_follower_indexes: bool,
+}
 
 impl NetworkLayout {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self(directory.into())
+        Self {
+            directory: directory.into(),
+            has_follower_indexes: false,
+        }
+    }
+
+    /// Returns a layout whose methods for validators, and whose [`LocalCluster`](crate::LocalCluster),
+    /// apply to the network's followers.
+    pub fn to_follower_layout(&self) -> Self {
+        Self {
+            has_follower_indexes: true,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the client configuration of participant 0 that uses only follower `index`.
+    pub fn get_follower_client_file(&self, index: usize) -> PathBuf {
+        let directory = self.to_follower_layout().get_validator_directory(index);
+        directory.join("client.toml")
     }
 
     pub fn directory(&self) -> &Path {
-        &self.0
+        &self.directory
     }
 
     pub fn get_genesis_file(&self) -> PathBuf {
-        self.0.join("genesis.json")
+        self.directory.join("genesis.json")
     }
 
     /// Returns the client configuration of participant 0, with the operator's access token.
     pub fn get_client_config_file(&self) -> PathBuf {
-        self.0.join("client.toml")
+        self.directory.join("client.toml")
     }
 
     pub fn get_participant_directory(&self) -> PathBuf {
-        self.0.join("participants")
+        self.directory.join("participants")
     }
 
     /// Here and below, `participant` may be [`ParticipantId::AUTHORITY`].
     pub fn get_participant_key_file(&self, participant: ParticipantId) -> PathBuf {
         match participant {
-            ParticipantId::AUTHORITY => self.0.join("authority.key"),
+            ParticipantId::AUTHORITY => self.directory.join("authority.key"),
             _ => self
                 .get_participant_directory()
                 .join(format!("{participant}.key")),
@@ -48,7 +70,7 @@ impl NetworkLayout {
 
     /// Returns the directory of the administration keys, which no validator process reads.
     pub fn get_administration_directory(&self) -> PathBuf {
-        self.0.join("administration")
+        self.directory.join("administration")
     }
 
     pub fn get_administration_key_file(&self, index: usize) -> PathBuf {
@@ -63,19 +85,24 @@ impl NetworkLayout {
     }
 
     pub fn get_operator_token_file(&self) -> PathBuf {
-        self.0.join(OPERATOR_TOKEN_FILE_NAME)
+        self.directory.join(OPERATOR_TOKEN_FILE_NAME)
     }
 
     pub fn get_access_tokens_file(&self) -> PathBuf {
-        self.0.join("access-tokens.toml")
+        self.directory.join("access-tokens.toml")
     }
 
     pub fn get_tls_ca_file(&self) -> PathBuf {
-        self.0.join("tls-ca.pem")
+        self.directory.join("tls-ca.pem")
     }
 
     pub fn get_validator_directory(&self, index: usize) -> PathBuf {
-        self.0.join("validators").join(index.to_string())
+        let name = if self.has_follower_indexes {
+            "followers"
+        } else {
+            "validators"
+        };
+        self.directory.join(name).join(index.to_string())
     }
 
     pub fn get_node_config_file(&self, index: usize) -> PathBuf {

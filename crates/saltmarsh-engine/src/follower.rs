@@ -34,7 +34,13 @@ impl FollowerComponents {
         let flush_phase = ValidatorId(sync_seed as u32);
         Ok(Self {
             archiver: Archiver::new(archiver_config, flush_phase, services.clone(), None, now),
-            synchronizer: Synchronizer::from_configs(sync_config, archiver_config, services, sync_seed, now),
+            synchronizer: Synchronizer::from_configs(
+                sync_config,
+                archiver_config,
+                services,
+                sync_seed,
+                now,
+            ),
             chain,
         })
     }

@@ -1,6 +1,7 @@
 //! The node's TOML file. Unknown keys are errors, and relative paths start at the file's directory.
 
 mod archive;
+mod following;
 mod sizing;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::archive::ArchiveConfig;
 pub(crate) use self::archive::ArchiveLocation;
+pub use self::following::{FollowersConfig, SourceConfig};
 pub(crate) use self::sizing::{ApiLimits, Machine};
 use crate::error::{IoContext, NodeError, Result};
 
@@ -42,6 +44,10 @@ pub struct NodeConfig {
     pub archive: Option<ArchiveConfig>,
     pub catch_up: CatchUpConfig,
     pub log: LogConfig,
+    pub followers: Option<FollowersConfig>,
+    /// With any, the node is a follower.
+    #[serde(rename = "source", skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<SourceConfig>,
 }
 
 impl Default for NodeConfig {
@@ -58,6 +64,8 @@ impl Default for NodeConfig {
             archive: None,
             catch_up: CatchUpConfig::default(),
             log: LogConfig::default(),
+            followers: None,
+            sources: Vec::new(),
         }
     }
 }
@@ -300,8 +308,13 @@ impl NodeConfig {
             config.api.tls_certificate_file.as_mut(),
             config.api.tls_key_file.as_mut(),
             config.api.access_tokens_file.as_mut(),
+            (config.followers.as_mut()).map(|followers| &mut followers.public_key_directory),
         ];
-        for path in paths.into_iter().flatten() {
+        let source_files = config
+            .sources
+            .iter_mut()
+            .map(|source| &mut source.public_key_file);
+        for path in paths.into_iter().flatten().chain(source_files) {
             *path = base_directory.join(&path);
         }
         if let Some(archive) = &mut config.archive {
@@ -351,6 +364,10 @@ impl NodeConfig {
     /// Writes the configuration to `path`, replacing any file there.
     pub fn save(&self, path: &Path) -> Result<()> {
         Ok(write_toml(path, self)?)
+    }
+
+    pub fn is_follower(&self) -> bool {
+        !self.sources.is_empty()
     }
 
     /// Returns the file that defines the API's access tokens.
@@ -436,6 +453,11 @@ impl NodeConfig {
                 "storage.max_payload_age_s and storage.max_payload_bytes delete history; add an \
                  [archive] section, or accept the loss with storage.prune_without_archive = true"
                     .to_owned(),
+            ));
+        }
+        if self.sources.iter().any(|source| source.address.is_empty()) {
+            return Err(NodeError::Config(
+                "source.address is empty, expected HOST:PORT".to_owned(),
             ));
         }
         if self.key_directory.starts_with(&self.data_directory) {

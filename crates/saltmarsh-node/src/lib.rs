@@ -10,6 +10,7 @@ mod config;
 mod descriptor_budget;
 mod disk_monitor;
 mod error;
+mod follower_status;
 #[cfg(feature = "hooks")]
 mod hooks;
 mod keys;
@@ -26,8 +27,8 @@ pub use api::build_openapi_document;
 pub use archive_store::ArchiveStore;
 pub use clock::read_clocks;
 pub use config::{
-    ApiConfig, ArchiveConfig, CatchUpConfig, LogConfig, LogFormat, NodeConfig, PeerConfig,
-    StorageConfig,
+    ApiConfig, ArchiveConfig, CatchUpConfig, FollowersConfig, LogConfig, LogFormat, NodeConfig,
+    PeerConfig, SourceConfig, StorageConfig,
 };
 pub use error::{NodeError, Result};
 #[cfg(feature = "hooks")]
@@ -35,7 +36,8 @@ pub use hooks::{HookContext, NodeHooks};
 pub use keys::{KeyDirectory, KeyRetirement, NodeKeys};
 pub use logging::{finish_logging, init_logging};
 pub use runtime::{
-    RunningNode, open_stopped_validator, raise_open_file_limit, store_restart_history,
+    REPLICATION_KEY_FILE_NAME, RunningNode, open_stopped_validator, raise_open_file_limit,
+    store_restart_history,
 };
 #[cfg(feature = "hooks")]
 pub use runtime::{run_node as run_node_with_hooks, start_node as start_node_with_hooks};

@@ -43,6 +43,9 @@ impl NodeState {
 
     /// Returns the state and the reason of a node that has no snapshot. It names no height.
     pub fn describe_recovery(&self) -> (Readiness, String) {
+        if let Some(report) = self.get_follower_report() {
+            return self.describe_follower_recovery(&report);
+        }
         let catch_up = *self.catch_up.lock();
         if let Some(progress) = catch_up {
             let download_status = match self.services.is_incarnation_confirmed() {
@@ -170,17 +173,19 @@ impl NodeState {
             .as_millis() as u64
     }
 
-    fn describe_stall(&self) -> Option<String> {
+    pub fn get_stall_timeout_ms(&self) -> u64 {
         let state = self.services.ledger.get_state();
         let block_interval_ms = state.validator_set().parameters().block_interval_ms;
-        let stall_timeout_ms = self
-            .config
+        self.config
             .api
             .stall_timeout_ms
             .max(MIN_STALL_TIMEOUT_MS)
-            .max(MIN_STALL_INTERVALS * block_interval_ms);
+            .max(MIN_STALL_INTERVALS * block_interval_ms)
+    }
+
+    fn describe_stall(&self) -> Option<String> {
         let age_ms = self.get_finalization_age_ms();
-        let symptom = if age_ms > stall_timeout_ms {
+        let symptom = if age_ms > self.get_stall_timeout_ms() {
             format!(
                 "no block has become final for {:.1} s",
                 age_ms as f64 / 1000.0

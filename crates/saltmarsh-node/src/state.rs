@@ -1,15 +1,16 @@
 //! What the threads of a node share. No lock here is held across I/O or cryptography.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Sender, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltmarsh_api::{CatchUpProgress, RecentBlock, UpcomingLeader};
 use saltmarsh_consensus::Counters;
-use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
+use saltmarsh_engine::sync::ChainWriter;
+use saltmarsh_engine::{Activity, EngineError, Now, Services, Task};
 use saltmarsh_net::{Transport, Waker};
 use saltmarsh_storage::BlockStore;
 use saltmarsh_types::{Digest, Epoch, ValidatorId, View};
@@ -20,6 +21,7 @@ use crate::chain::ChainSnapshot;
 use crate::config::{ApiLimits, NodeConfig};
 use crate::disk_monitor::DiskMonitor;
 use crate::error::{IoContext, Result};
+use crate::follower_status::FollowerStatus;
 #[cfg(feature = "hooks")]
 use crate::hooks::NodeHooks;
 use crate::keys::KeyDirectory;
@@ -27,8 +29,8 @@ use crate::metrics::Metrics;
 use crate::term_history::TermHistory;
 
 /// Work that another thread has the consensus thread do before its next step.
-pub(crate) type ValidatorCommand =
-    Box<dyn FnOnce(&mut Validator, Now) -> Result<(), EngineError> + Send>;
+pub(crate) type ChainCommand =
+    Box<dyn FnOnce(&mut dyn ChainWriter, Now) -> Result<(), EngineError> + Send>;
 
 /// A copy of the consensus thread's state after its latest step.
 #[derive(Debug, Clone)]
@@ -82,10 +84,20 @@ pub(crate) struct MonitorStatus {
     pub has_foreign_key: bool,
 }
 
+/// The transport of this node's followers.
+pub(crate) struct FollowerPort {
+    pub transport: Transport,
+    /// Wakes the thread that sends them blocks.
+    pub waker: Waker,
+}
+
 pub(crate) struct NodeState {
     pub config: NodeConfig,
     pub api_limits: ApiLimits,
     pub own_id: ValidatorId,
+    /// Present exactly in a follower, whose `transport` connects it to its sources.
+    pub follower: Option<Mutex<FollowerStatus>>,
+    pub follower_port: OnceLock<FollowerPort>,
     pub services: Arc<Services>,
     /// A handle to `services.block_store` whose reads of pruned blocks wait for `archive`.
     pub history: BlockStore,
@@ -116,7 +128,7 @@ pub(crate) struct NodeState {
     pub api_stop: Notify,
     /// The first message stops the node and becomes its result.
     pub stop_sender: Sender<Result<()>>,
-    pub command_sender: SyncSender<ValidatorCommand>,
+    pub command_sender: SyncSender<ChainCommand>,
     pub consensus_waker: Waker,
     pub batch_waker: Waker,
     pub sync_waker: Waker,
@@ -148,7 +160,7 @@ impl NodeState {
     /// Queues `command` for the consensus thread, and blocks while the queue is full.
     pub fn send_command(
         &self,
-        command: impl FnOnce(&mut Validator, Now) -> Result<(), EngineError> + Send + 'static,
+        command: impl FnOnce(&mut dyn ChainWriter, Now) -> Result<(), EngineError> + Send + 'static,
     ) {
         if self.command_sender.send(Box::new(command)).is_ok() {
             self.consensus_waker.wake();
@@ -165,12 +177,18 @@ impl NodeState {
         }
     }
 
+    pub fn wake_follower_server(&self) {
+        if let Some(port) = self.follower_port.get() {
+            port.waker.wake();
+        }
+    }
+
     /// Returns what clients may see, which is nothing while the engine is not serving (P4).
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
         self.snapshot
             .borrow()
             .clone()
-            .filter(|_| self.services.is_serving())
+            .filter(|_| self.services.is_serving() && !self.is_stale_follower())
     }
 
     /// Updates what `monitor` states about the key directory.

@@ -55,6 +55,16 @@ define_id! {
     /// A validator's permanent number. It equals the index at genesis and is never reused.
     ValidatorId(u32)
 }
+
+impl ValidatorId {
+    /// IDs from this one on name followers and their sources. No validator set contains one.
+    pub const FIRST_FOLLOWER: Self = Self(1 << 31);
+
+    pub fn is_follower(self) -> bool {
+        self >= Self::FIRST_FOLLOWER
+    }
+}
+
 define_id! {
     /// A member institution. Participants are numbered consecutively from 0.
     ParticipantId(u32)

@@ -27,6 +27,17 @@ pub struct ClientFile {
     /// If not empty, the only validators to contact; otherwise all those in the validator set.
     #[serde(default, rename = "endpoint", skip_serializing_if = "Vec::is_empty")]
     pub endpoints: Vec<EndpointEntry>,
+    /// With any, the client contacts only these and the validators of `endpoints`.
+    #[serde(default, rename = "follower", skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<FollowerEntry>,
+}
+
+/// A follower. Its statements without a proof count only with `confirmation_count = 1`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FollowerEntry {
+    pub url: String,
+    pub token_file: Option<PathBuf>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +67,9 @@ impl ClientFile {
             .endpoints
             .iter_mut()
             .filter_map(|endpoint| endpoint.token_file.as_mut());
+        let follower_token_files = file.followers.iter_mut();
         for relative_path in token_files
+            .chain(follower_token_files.filter_map(|follower| follower.token_file.as_mut()))
             .chain([&mut file.genesis_file])
             .chain(&mut file.key_file)
             .chain(&mut file.passphrase_file)

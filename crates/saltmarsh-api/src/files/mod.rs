@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use toml_parser::lexer::TokenKind::{Dot, LeftCurlyBracket, LeftSquareBracket};
 
-pub use self::client_file::{ClientFile, EndpointEntry};
+pub use self::client_file::{ClientFile, EndpointEntry, FollowerEntry};
 pub use self::secret::{
     OPERATOR_TOKEN_FILE_NAME, parse_secret_key, read_secret_file, read_secret_key, write_secret_key,
 };

@@ -176,6 +176,8 @@ impl Feed {
 
     fn select_random_source(&self, previous: ValidatorId) -> Option<ValidatorId> {
         let mut validators = self.client.list_confirming_validators();
+        let followers = self.client.list_validators().into_iter();
+        validators.extend(followers.filter(|&id| self.client.is_untrusted_follower(id)));
         validators.retain(|&validator| {
             validator != previous && self.client.shared.dispatch.pool.has_access(validator)
         });

@@ -532,8 +532,8 @@ fn find_pruned_heights(
         )
     })?;
     let ends = pruned_claims.iter().map(|record| record.pruned_heights.end);
-    let end_height = find_credible_claim(ends, step.max_faulty)
-        .min(shortest_claim.pruned_heights.end);
+    let end_height =
+        find_credible_claim(ends, step.max_faulty).min(shortest_claim.pruned_heights.end);
     let last_height = end_height
         .previous()
         .min(get_max_prunable_height(step.services));

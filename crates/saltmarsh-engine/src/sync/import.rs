@@ -80,7 +80,9 @@ impl ChainWriter for Validator {
 impl ChainWriter for Chain {
     fn apply_import(&mut self, _now: Now, import: Import) -> Result<(), EngineError> {
         let result = match import.content {
-            ImportContent::Blocks(blocks, finalization) => self.import_blocks(&blocks, finalization),
+            ImportContent::Blocks(blocks, finalization) => {
+                self.import_blocks(&blocks, finalization)
+            }
             ImportContent::Snapshot(manifest, ledger) => self.install_snapshot(&manifest, *ledger),
         };
         drop(import.permit);

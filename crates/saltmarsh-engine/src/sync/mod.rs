@@ -23,10 +23,10 @@ mod snapshot_download;
 mod verify;
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
-use std::mem;
 
 use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
 use saltmarsh_types::{Epoch, Finalization, Header, Height, ValidatorId, ValidatorSet};
@@ -218,7 +218,13 @@ pub struct Synchronizer {
 impl Synchronizer {
     /// `seed` must be random, so that request IDs do not repeat across restarts.
     pub fn new(engine_config: &EngineConfig, services: Arc<Services>, seed: u64, now: Now) -> Self {
-        Self::from_configs(engine_config.sync, engine_config.archiver, services, seed, now)
+        Self::from_configs(
+            engine_config.sync,
+            engine_config.archiver,
+            services,
+            seed,
+            now,
+        )
     }
 
     /// `services` belongs to a follower if it has no validator.
@@ -345,16 +351,23 @@ impl Synchronizer {
             step.latest_validators = self.catch_up.validators().clone();
         }
         let positions = services.get_peer_positions();
-        let list_heights = || (positions.iter()).map(|(&peer, position)| (peer, position.finalized_height));
-        let list_epochs = || positions.iter().map(|(&peer, position)| (peer, position.epoch));
+        let list_heights =
+            || (positions.iter()).map(|(&peer, position)| (peer, position.finalized_height));
+        let list_epochs = || {
+            positions
+                .iter()
+                .map(|(&peer, position)| (peer, position.epoch))
+        };
         step.claims = list_heights().collect();
         step.max_claimed_epoch = list_epochs().map(|claim| claim.1).max().unwrap_or_default();
         if self.subscription.is_some() {
             // Any number of sources may be faulty, so no claim is credible.
             step.max_faulty = positions.len().saturating_sub(1);
         } else {
-            step.credible_height = find_credible_member_claim(list_heights(), &step.latest_validators);
-            step.credible_epoch = find_credible_member_claim(list_epochs(), &step.latest_validators);
+            step.credible_height =
+                find_credible_member_claim(list_heights(), &step.latest_validators);
+            step.credible_epoch =
+                find_credible_member_claim(list_epochs(), &step.latest_validators);
         }
         step
     }

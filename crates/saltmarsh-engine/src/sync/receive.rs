@@ -143,7 +143,9 @@ impl Synchronizer {
     fn check_incarnation(&self, headers: &[&Header]) -> Result<(), Violation> {
         let history = self.services.block_store.restart_history();
         let reversed = headers.iter().find(|header| is_reversed(&history, header));
-        reversed.map_or(Ok(()), |header| Err(Violation::ReversedBlock(header.height)))
+        reversed.map_or(Ok(()), |header| {
+            Err(Violation::ReversedBlock(header.height))
+        })
     }
 
     /// Returns `None` if `headers` agree with the stored chain, and otherwise whether `peer` is at fault.
@@ -156,7 +158,8 @@ impl Synchronizer {
     ) -> Result<Option<Result<(), Violation>>, EngineError> {
         match check_headers(&self.services.block_store, headers, finalization.as_ref()) {
             Err(EngineError::Forked(fork)) => {
-                let result = (self.conflicts).add_conflict(now.monotonic, &self.services, peer, fork);
+                let result =
+                    (self.conflicts).add_conflict(now.monotonic, &self.services, peer, fork);
                 result.map(Some)
             }
             result => result.map(|()| None),
@@ -164,7 +167,11 @@ impl Synchronizer {
     }
 
     /// Imports the blocks of a follower's subscription, unless they are of a reversed or forked chain.
-    pub(super) fn import_received_blocks(&mut self, now: Now, step: &mut Step) -> Result<(), EngineError> {
+    pub(super) fn import_received_blocks(
+        &mut self,
+        now: Now,
+        step: &mut Step,
+    ) -> Result<(), EngineError> {
         let Some(subscription) = &mut self.subscription else {
             return Ok(());
         };

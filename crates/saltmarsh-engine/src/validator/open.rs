@@ -26,7 +26,13 @@ pub fn open_engine(
     let (chain, log) = open_data_directory(&config, &file_system)?;
     let (services, wal) = (chain.services().clone(), log.wal());
     *services.peer_process_ids.lock() = wal.get_restart_files().read_peer_process_ids()?;
-    let archiver = Archiver::new(config.archiver, config.own_id, services.clone(), Some(&wal), now);
+    let archiver = Archiver::new(
+        config.archiver,
+        config.own_id,
+        services.clone(),
+        Some(&wal),
+        now,
+    );
     drop(wal);
     let voter = Voter::new(&config, log, file_system, recovery_nonce, now);
     let mut validator = Validator {

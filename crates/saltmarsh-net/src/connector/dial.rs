@@ -12,7 +12,7 @@ use saltmarsh_types::TokenBucket;
 use super::handshake::{Failure, Origin, Stage};
 use super::hello::{Hello, list_offers};
 use super::tls;
-use super::{Connector, LinkSession};
+use super::{Connector, LinkSession, PeerState};
 use crate::config::LaneKind;
 use crate::key_list::KeyStatus;
 use crate::shared::ControlRequest;
@@ -127,7 +127,9 @@ impl Connector {
 
     /// Returns `None` if the link needs no new attempt.
     fn get_dial_time(&self, peer: PeerId, lane: LaneKind, now: Instant) -> Option<Instant> {
-        let links = &self.peers.get(&peer)?.links;
+        let has_address =
+            |state: &&PeerState| state.addresses.iter().any(|address| !address.is_empty());
+        let links = &self.peers.get(&peer).filter(has_address)?.links;
         let link = &links[lane as usize];
         let is_required = match lane {
             LaneKind::Consensus => true,

@@ -24,8 +24,8 @@ pub(super) fn run_checkpoint_loop(
         let block_digest = job.block_digest();
         let checkpoint = job.run();
         let state_root = checkpoint.state_root();
-        node.send_command(move |validator, _| {
-            validator.handle_state_root(block_digest, state_root);
+        node.send_command(move |chain, _| {
+            chain.handle_state_root(block_digest, state_root);
             Ok(())
         });
         if checkpoint_sender.send(checkpoint).is_err() {
@@ -53,7 +53,7 @@ pub(super) fn run_archive_loop(
     node: &NodeState,
     mut archiver: Archiver,
     checkpoints: Receiver<Checkpoint>,
-    membership: &Membership,
+    membership: Option<&Membership>,
 ) -> Result<()> {
     let store = &node.services.block_store;
     let mut tip_lock = CurrentTipLock::new(&node.config.data_directory);
@@ -67,13 +67,15 @@ pub(super) fn run_archive_loop(
         let deadline = archiver.step(read_clocks())?;
         tip_lock.set_held(reached_height.is_some_and(is_flushed));
         node.measure_free_space()?;
-        membership.refresh_key();
-        membership.save_peers();
+        if let Some(membership) = membership {
+            membership.refresh_key();
+            membership.save_peers();
+        }
         match checkpoints.recv_timeout(deadline.saturating_sub(read_clocks().monotonic)) {
             Ok(checkpoint) => archiver.add_checkpoint(checkpoint),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => {
-                membership.save_peers();
+                membership.inspect(|membership| membership.save_peers());
                 archiver.save_process_ids()?;
                 return Ok(archiver.flush()?);
             }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use saltmarsh_api::{MAX_RECENT_BLOCKS, RecentBlock, UpcomingLeader};
 use saltmarsh_consensus::{Body, LeaderState, Leadership, Message, TermLayout, VoteHistory};
 use saltmarsh_engine::{Destination, Now, StepOutput, Validator};
-use saltmarsh_types::{Header, HeaderVersion, Height, ValidatorId, View, VoteKind};
+use saltmarsh_types::{
+    ExecutedBlock, Header, HeaderVersion, Height, ValidatorId, ValidatorSet, View, VoteKind,
+};
 
 use crate::chain::{ChainSnapshot, FinalizationWindow};
 use crate::clock::read_clocks;
@@ -104,9 +106,14 @@ impl<'a> Publisher<'a> {
 
     pub fn publish_step(&mut self, validator: &Validator, output: &StepOutput) {
         self.publish_status(validator, output);
-        if !output.finalized.is_empty() {
-            let (now, layout) = (read_clocks(), TermLayout::new(validator.validators()));
-            for block in &output.finalized {
+        self.publish_blocks(validator.validators(), &output.finalized);
+    }
+
+    /// Call it also without `finalized` blocks. `validators` is the set of the current epoch.
+    pub fn publish_blocks(&mut self, validators: &ValidatorSet, finalized: &[Arc<ExecutedBlock>]) {
+        if !finalized.is_empty() {
+            let (now, layout) = (read_clocks(), TermLayout::new(validators));
+            for block in finalized {
                 self.record_block(now, layout, &block.header);
                 self.node.metrics.record_outcomes(&block.outcomes);
                 #[cfg(feature = "hooks")]
@@ -147,6 +154,7 @@ impl<'a> Publisher<'a> {
                 finalizations: Arc::new(self.finalizations.clone()),
             })
         }));
+        self.node.wake_follower_server();
     }
 
     fn publish_status(&mut self, validator: &Validator, output: &StepOutput) {

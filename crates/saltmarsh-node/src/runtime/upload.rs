@@ -86,6 +86,7 @@ pub(super) fn run_peer_read_loop(
             Ok(Some(read)) => {
                 read.read_blocks(&node.history);
                 node.sync_waker.wake();
+                node.wake_follower_server();
             }
             Ok(None) | Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => break,

@@ -8,8 +8,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use saltmarsh_client::read_genesis;
 use saltmarsh_devnet::{
-    LocalCluster, NetworkLayout, NetworkSpec, distribute_operator_token, generate_network,
+    Endpoints, LocalCluster, NetworkLayout, NetworkSpec, PortReservation, Source,
+    distribute_operator_token, generate_follower, generate_network,
 };
+use saltmarsh_node::NodeConfig;
 use saltmarsh_types::{Genesis, ParticipantId, Profile};
 
 use crate::local_network::{listen_for_shutdown, start_cluster};
@@ -17,12 +19,16 @@ use crate::output::print_field;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LISTED_ITEMS: usize = 8;
+const MAX_SOURCES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Number of validators [default: 4]
     #[arg(long, value_name = "COUNT")]
     validators: Option<usize>,
+    /// Number of followers. Each downloads from the first three validators [default: 0]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=64))]
+    followers: Option<u8>,
     /// Directory of the keys, configurations, data and logs. An existing network in it is resumed
     #[arg(
         long,
@@ -132,6 +138,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         (network.genesis, network.port_reservation)
     };
     arguments.check_genesis(&genesis)?;
+    let _follower_ports = add_followers(&layout, arguments.followers)?;
     print_line!(
         "Starting {} validators in {}",
         layout.count_validators(),
@@ -141,14 +148,75 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         () = &mut shutdown => return Ok(()),
         cluster = start_cluster(&layout) => cluster?,
     };
+    let follower_layout = layout.to_follower_layout();
+    let mut followers = tokio::select! {
+        () = &mut shutdown => return Ok(()),
+        followers = start_cluster(&follower_layout) => followers?,
+    };
+    print_followers(&followers)?;
     print_instructions(&cluster, &genesis)?;
     tokio::select! {
         biased;
         () = shutdown => {}
-        result = supervise_validators(&mut cluster) => result?,
+        result = supervise_nodes(&mut cluster, ("validator", "node")) => result?,
+        result = supervise_nodes(&mut followers, ("follower", "follow")) => result?,
     }
+    followers.stop_all();
     cluster.stop_all();
     print_line!("All validators have stopped. Run the same command to resume the network.")
+}
+
+/// Generates `requested_count` followers, unless the network has some.
+fn add_followers(
+    layout: &NetworkLayout,
+    requested_count: Option<u8>,
+) -> Result<Option<PortReservation>> {
+    let existing_count = layout.to_follower_layout().count_validators();
+    let count = requested_count.map_or(existing_count, usize::from);
+    if count == existing_count {
+        return Ok(None);
+    }
+    ensure!(
+        existing_count == 0,
+        "--followers is {count}, but the existing network in {} has {existing_count}; delete it or choose another --output-directory",
+        layout.directory().display()
+    );
+    // The validators of a resumed network are stopped, so their ports look free.
+    let mut used_ports = BTreeSet::new();
+    for index in 0..layout.count_validators() {
+        let config = NodeConfig::load(&layout.get_node_config_file(index))?;
+        used_ports.extend([
+            config.peer.listen_address.port(),
+            config.api.listen_address.port(),
+        ]);
+    }
+    let source_count = layout.count_validators().min(MAX_SOURCES);
+    let reservation = PortReservation::new(source_count + count + used_ports.len())?;
+    let mut ports = (reservation.ports().iter()).filter(|port| !used_ports.contains(port));
+    let sources = (0..source_count)
+        .zip(&mut ports)
+        .map(|(index, &port)| Source::enable(layout, index, &Endpoints::new("127.0.0.1", port, 0)));
+    let sources = sources.collect::<Result<Vec<_>, _>>()?;
+    for &port in ports.take(count) {
+        generate_follower(layout, &sources, port)?;
+    }
+    Ok(Some(reservation))
+}
+
+fn print_followers(followers: &LocalCluster) -> Result<()> {
+    let layout = followers.layout();
+    for index in (0..followers.validator_count()).take(MAX_LISTED_ITEMS) {
+        let description = format!(
+            "http://{}  process {}  {}",
+            NodeConfig::load(&layout.get_node_config_file(index))?
+                .api
+                .listen_address,
+            followers.get_process_id(index).unwrap_or_default(),
+            layout.get_follower_client_file(index).display()
+        );
+        print_field(&format!("follower {index}"), description)?;
+    }
+    Ok(())
 }
 
 fn print_instructions(cluster: &LocalCluster, genesis: &Genesis) -> Result<()> {
@@ -201,8 +269,11 @@ fn print_instructions(cluster: &LocalCluster, genesis: &Genesis) -> Result<()> {
     )
 }
 
-/// Reports each validator that exits, and fails when none is left.
-async fn supervise_validators(cluster: &mut LocalCluster) -> Result<()> {
+/// Reports each node that exits, and fails when no validator is left.
+async fn supervise_nodes(
+    cluster: &mut LocalCluster,
+    (role, subcommand): (&str, &str),
+) -> Result<()> {
     let mut exited = BTreeSet::new();
     loop {
         tokio::time::sleep(SUPERVISION_INTERVAL).await;
@@ -212,13 +283,13 @@ async fn supervise_validators(cluster: &mut LocalCluster) -> Result<()> {
             {
                 let config_file = cluster.layout().get_node_config_file(index);
                 print_diagnostic!(
-                    "validator {index} exited ({status}); restart it with: saltmarsh node --config {}",
+                    "{role} {index} exited ({status}); restart it with: saltmarsh {subcommand} --config {}",
                     config_file.display()
                 );
             }
         }
         ensure!(
-            exited.len() < cluster.validator_count(),
+            role != "validator" || exited.len() < cluster.validator_count(),
             "all validators have exited"
         );
     }

@@ -47,6 +47,8 @@ pub enum Command {
     Devnet(devnet::Arguments),
     /// Run one validator
     Node(node::Arguments),
+    /// Run a follower, which verifies and serves the chain without voting
+    Follow(node::Arguments),
     /// Sign and submit a transfer, and wait until it is final
     Transfer(transfer::Arguments),
     /// List, accept or reject the holds that other banks have sent, or wait for a hold's outcome
@@ -106,7 +108,8 @@ impl Command {
         match self {
             Self::Demo(arguments) => run_async(demo::run_command(arguments)),
             Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
-            Self::Node(arguments) => Ok(node::run_command(arguments)),
+            Self::Node(arguments) => Ok(node::run_command(arguments, node::Role::Validator)),
+            Self::Follow(arguments) => Ok(node::run_command(arguments, node::Role::Follower)),
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
             Self::Hold(arguments) => run_async(hold::run_command(arguments)),
             Self::Migrate(arguments) => run_async(migrate::run_command(arguments)),

@@ -41,10 +41,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     report["failed_terms"] = json!(participation.failed_terms);
     arguments.output.print_result(&report, || {
         print_field(
-            "validator",
+            if status.follower.is_some() {
+                "follower"
+            } else {
+                "validator"
+            },
             format!("{} (version {})", status.validator, status.software_version),
         )?;
         print_field("readiness", format_readiness(&status))?;
+        if let Some(follower) = &status.follower {
+            print_field("lag", format!("{} ms", follower.lag_ms))?;
+            print_field("source", follower.source.as_deref().unwrap_or("none"))?;
+        }
         print_field("finalized height", status.finalized_height)?;
         print_field("finalized digest", status.finalized_digest)?;
         print_field(
@@ -61,7 +69,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .filter(|member| !member.is_voting)
             .map(|member| member.name.as_str())
             .collect();
-        if !absent_names.is_empty() {
+        if !absent_names.is_empty() && status.follower.is_none() {
             print_field("not voting", absent_names.join(", "))?;
         }
         print_field("pending transfers", status.pending_transfer_count)?;
@@ -105,15 +113,19 @@ async fn add_participation(
     client: &Client,
     status: StatusResponse,
 ) -> Result<(StatusResponse, ParticipationResponse)> {
-    let client = client.pin_validator(status.validator);
+    // A follower's ID is not the one that the configuration gives it.
+    let client = match status.follower {
+        Some(_) => client.clone(),
+        None => client.pin_validator(status.validator),
+    };
     Ok((status, client.get_participation().await?))
 }
 
 /// Returns the reports of the first validator that supplies both.
 async fn read_any_validator(client: &Client) -> Option<(StatusResponse, ParticipationResponse)> {
     let read_validator = async |validator| {
-        let status = client.pin_validator(validator).get_status().await?;
-        add_participation(client, status).await
+        let client = client.pin_validator(validator);
+        add_participation(&client, client.get_status().await?).await
     };
     let validators = client.list_validators().into_iter();
     let reads = validators.map(|validator| Box::pin(read_validator(validator)));

@@ -88,6 +88,26 @@ fn devnet_stops_its_validators_and_resumes_with_its_ledger() {
 }
 
 #[test]
+fn devnet_adds_a_follower_to_a_resumed_network() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    let mut devnet = Devnet::start(path, "devnet --validators 1");
+    kill_process(Pid::from_child(&devnet.process), Signal::INT).unwrap();
+    devnet.process.wait().unwrap();
+    let devnet = Devnet::start(path, "devnet --followers 1");
+    let config = "--config devnet/followers/0/client.toml";
+    run_command(
+        path,
+        &format!("transfer --from 0 --to 999 --amount 1250 {config}"),
+    )
+    .assert_result(0, "12.50 EUR");
+    run_command(path, &format!("status {config}")).assert_result(0, "lag");
+    devnet.assert_clean_shutdown(Signal::INT);
+    run_command(path, "devnet --followers 2")
+        .assert_result(1, "the existing network in devnet has 1");
+}
+
+#[test]
 fn validator_counts_log_lines_that_standard_error_refuses() {
     use std::io::{Write, read_to_string};
 

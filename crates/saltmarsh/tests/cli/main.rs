@@ -11,6 +11,7 @@ mod data_directory;
 mod disk_loss;
 mod find;
 mod holds;
+mod followers;
 mod host_faults;
 mod keys;
 mod leaders;

@@ -21,6 +21,11 @@ fn reverse_transfers(network: &mut Network) -> u64 {
     network.start_validators();
     let heights = [(); 3].map(|()| network.settle_transfer());
     network.count_transfers(3, heights[2]);
+    restart_from_backups(network)
+}
+
+/// Stops the validators, and restarts 0 to 2 from `old-0` to `old-2`. Returns the restart height.
+pub fn restart_from_backups(network: &mut Network) -> u64 {
     network.cluster.stop_all();
     for index in 0..3 {
         network.restore_backup(index, &format!("old-{index}"));

@@ -8,7 +8,7 @@ use saltmarsh_devnet::{GeneratedNetwork, LocalCluster, NetworkSpec, generate_net
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_saltmarsh");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_saltmarsh");
 pub const STATE_DIRECTORY: &str = "state";
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const INITIAL_BALANCE: u64 = 100_000;

@@ -16,7 +16,10 @@ pub const MAX_FORWARDED_BATCHES: usize = 1024;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FollowerMessage {
     /// Requests all blocks from `next_height`. With the current `id`, it acknowledges the lower ones.
-    Subscribe { id: u64, next_height: Height },
+    Subscribe {
+        id: u64,
+        next_height: Height,
+    },
     Unsubscribe,
     /// `range` starts at `first_height`, and its anchor is the header of the encoded `finalization`.
     Blocks {

@@ -38,7 +38,9 @@ struct Subscriber {
 impl Subscriber {
     fn acknowledge_blocks(&mut self, next_height: Height) {
         self.next_height = self.next_height.max(next_height);
-        while let Some((_, size_bytes)) = self.sent_messages.pop_front_if(|sent| sent.0 < next_height) {
+        while let Some((_, size_bytes)) =
+            self.sent_messages.pop_front_if(|sent| sent.0 < next_height)
+        {
             self.unacknowledged_bytes -= size_bytes;
         }
     }
@@ -136,12 +138,13 @@ impl FollowerServer {
         match FollowerMessage::from_bytes(bytes)? {
             FollowerMessage::Subscribe { id, next_height } => {
                 let previous = self.subscribers.remove(&peer);
-                let mut subscriber = (previous.filter(|previous| previous.id == id)).unwrap_or(Subscriber {
-                    id,
-                    next_height: Height(1),
-                    sent_messages: VecDeque::new(),
-                    unacknowledged_bytes: 0,
-                });
+                let mut subscriber =
+                    (previous.filter(|previous| previous.id == id)).unwrap_or(Subscriber {
+                        id,
+                        next_height: Height(1),
+                        sent_messages: VecDeque::new(),
+                        unacknowledged_bytes: 0,
+                    });
                 subscriber.acknowledge_blocks(next_height);
                 self.subscribers.insert(peer, subscriber);
             }

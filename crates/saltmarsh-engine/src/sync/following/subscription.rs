@@ -198,7 +198,11 @@ impl Subscription {
     /// The sources take turns, and those that claim the next block come first.
     fn open_stream(&mut self, step: &Step) -> Option<Stream> {
         let (&source, _) = step.claims.iter().min_by_key(|&(&peer, &height)| {
-            (height <= step.tip.height, Some(peer) <= self.latest_source, peer)
+            (
+                height <= step.tip.height,
+                Some(peer) <= self.latest_source,
+                peer,
+            )
         })?;
         tracing::debug!(source = source.0, "subscribing to a source");
         (self.latest_source, self.latest_id) = (Some(source), self.latest_id + 1);
@@ -257,6 +261,13 @@ impl Subscription {
         for range in stream.verified.drain(..range_count) {
             stream.queued_bytes -= range.size_bytes;
             let mut blocks = received.map_or_else(Vec::new, |received| received.blocks);
+            // The source skips the blocks that an earlier stream has supplied in the meantime.
+            if blocks
+                .last()
+                .is_some_and(|last| last.header.height <= step.tip.height)
+            {
+                blocks.clear();
+            }
             if let Some(last) = blocks.last()
                 && range.blocks[0].header.parent != last.digest
             {

@@ -8,7 +8,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use saltmarsh_api::{ErrorResponse, FINALIZED_HEIGHT_HEADER};
+use saltmarsh_api::{ErrorResponse, FINALIZED_HEIGHT_HEADER, FOLLOWER_HEADER};
 use saltmarsh_types::Height;
 
 use super::access::{ClientIdentity, authorize_request, is_public_request};
@@ -44,6 +44,9 @@ pub(super) async fn handle_request(
         response
             .headers_mut()
             .insert(FINALIZED_HEIGHT_HEADER, height.0.into());
+    }
+    if api.node.follower.is_some() {
+        (response.headers_mut()).insert(FOLLOWER_HEADER, HeaderValue::from_static("true"));
     }
     api.node
         .metrics

@@ -53,6 +53,7 @@ pub(super) async fn get_status(
         finalization_age_ms: node.get_finalization_age_ms(),
         first_available_height: latest_range.map_or(state.height().next(), |range| *range.start()),
         catch_up,
+        follower: node.get_follower_report(),
         term: status.term,
         leader: status.leader.map(|leader| leader.validator),
         upcoming_leaders: status.leader.into_iter().collect(),

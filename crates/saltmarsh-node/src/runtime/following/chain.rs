@@ -1,0 +1,105 @@
+//! A follower's chain thread: it applies imports, records the sources' positions, and decides whether
+//! the follower serves.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use saltmarsh_engine::Chain;
+use saltmarsh_engine::sync::{FollowerMessage, SyncConfig};
+use saltmarsh_ledger::CheckpointJob;
+use saltmarsh_net::{Event, Lane};
+use saltmarsh_types::{Decode, Height, ValidatorId};
+
+use crate::clock::read_clocks;
+use crate::error::Result;
+use crate::follower_status::compute_serving_deadline;
+use crate::runtime::MAX_QUEUED_COMMANDS;
+use crate::runtime::publisher::Publisher;
+use crate::state::{ChainCommand, NodeState};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) fn run_chain_loop(
+    node: &NodeState,
+    mut chain: Chain,
+    mut lane: Lane,
+    commands: &Receiver<ChainCommand>,
+    job_sender: Sender<CheckpointJob>,
+) -> Result<()> {
+    let status = node.follower.as_ref().expect("the node is a follower");
+    let (mut publisher, mut events) = (Publisher::new(node), Vec::new());
+    let mut imported_height = node.services.ledger.get_finalized_height();
+    // The first height that each source claimed. A follower with a new disk serves nothing below all of them.
+    let mut first_claims = BTreeMap::<ValidatorId, Height>::new();
+    while !node.is_stopping() {
+        for event in events.drain(..) {
+            handle_event(&mut chain, &mut lane, &mut first_claims, event);
+        }
+        let mut has_changed = false;
+        for command in commands.try_iter().take(MAX_QUEUED_COMMANDS) {
+            command(&mut chain, read_clocks())?;
+            has_changed = true;
+        }
+        chain.update_epoch()?;
+        let state = node.services.ledger.get_state();
+        if std::mem::replace(&mut imported_height, state.height()) != state.height()
+            && first_claims
+                .values()
+                .any(|&height| height <= state.height())
+        {
+            status.lock().serving_deadline = compute_serving_deadline(
+                read_clocks(),
+                state.header().timestamp_ms,
+                node.get_stall_timeout_ms(),
+                state.validator_set().parameters().max_clock_skew_ms,
+            );
+        }
+        let has_source = !node.services.get_peer_positions().is_empty();
+        let output = chain.publish_state(has_source && !node.is_stale_follower());
+        publisher.publish_blocks(chain.validators(), &output.finalized);
+        chain.update_mempool();
+        if has_changed {
+            node.sync_waker.wake();
+        }
+        for job in output.checkpoint_jobs {
+            // The receiver is gone only if the node is stopping.
+            let _ = job_sender.send(job);
+        }
+        if let Some(set) = output.validator_set {
+            tracing::info!(epoch = set.epoch().0, "a new epoch started");
+        }
+        drop(state);
+        lane.poll(Some(POLL_INTERVAL), &mut events);
+    }
+    Ok(())
+}
+
+fn handle_event(
+    chain: &mut Chain,
+    lane: &mut Lane,
+    first_claims: &mut BTreeMap<ValidatorId, Height>,
+    event: Event,
+) {
+    match event {
+        Event::Connected(_) | Event::ForeignMessage(..) => {}
+        Event::Disconnected(peer) => chain.remove_peer(ValidatorId(peer.0)),
+        Event::Message(peer, bytes) => match FollowerMessage::from_bytes(bytes) {
+            Ok(FollowerMessage::Position(Some(position))) => {
+                let source = ValidatorId(peer.0);
+                first_claims
+                    .entry(source)
+                    .or_insert(position.finalized_height);
+                chain.set_peer_position(source, position);
+            }
+            Ok(FollowerMessage::Position(None)) => chain.remove_peer(ValidatorId(peer.0)),
+            _ => {
+                tracing::warn!(
+                    source = peer.0,
+                    "suspending a source for an invalid position"
+                );
+                lane.suspend_peer(peer, SyncConfig::default().suspension_duration);
+            }
+        },
+    }
+}

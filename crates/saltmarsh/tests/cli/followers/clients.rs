@@ -1,0 +1,161 @@
+//! What clients get from a follower.
+
+use std::fs;
+
+use futures_util::future::join_all;
+use saltmarsh_api::files::{ClientFile, EndpointEntry};
+use saltmarsh_client::{Client, ClientOptions, Participant};
+use saltmarsh_types::{AccountId, ParticipantId, Transfer, ValidatorId};
+
+use super::{PAYEE, Testbed};
+use crate::support::wait_until;
+
+impl Testbed {
+    fn edit_client_file(&self, edit: impl FnOnce(&mut ClientFile)) {
+        let path = self.followers.layout().get_follower_client_file(0);
+        let mut file = ClientFile::read(&path).unwrap();
+        edit(&mut file);
+        file.write(&path).unwrap();
+    }
+}
+
+#[test]
+fn bank_pays_and_reads_through_the_second_of_two_chained_followers() {
+    let mut testbed = Testbed::generate(4, |_| {});
+    testbed.add_follower(&[0]);
+    testbed.add_follower(&[4]);
+    testbed.network.start_validators();
+    testbed.start_follower(0);
+    testbed.start_follower(1);
+    let run_command = |arguments: &str| testbed.run_command(1, arguments);
+
+    let payment = format!("transfer --from 0 --to {PAYEE} --amount 1 --reference invoice-1 --json");
+    let height = run_command(&payment).parse_json(0)["height"]
+        .as_u64()
+        .unwrap();
+    assert_eq!(run_command(&payment).parse_json(0)["height"], height);
+    assert_eq!(testbed.network.count_transfers(2, height), 1);
+    run_command(&format!("balance {PAYEE}")).assert_result(0, "1000.01 EUR");
+    run_command("find invoice-1").assert_result(0, &height.to_string());
+    // The feed's proof ends with a head, which only an executing node has.
+    for subject in ["feed 0", "statement 0"] {
+        let end_height = height + 2;
+        wait_until(|| {
+            run_command(&format!("proof {subject} --to-height {end_height}")).exit_code == 0
+        });
+        let report = (testbed.network).get_json("verify proof.bin --genesis genesis.json");
+        assert_eq!(report["receipts"][0]["height"], height);
+    }
+    let status = run_command("status --json").parse_json(0);
+    assert_eq!(status["follower"]["connected_source_count"], 1);
+    assert_eq!(testbed.get_gauge(0, "connected_followers"), Some(1));
+
+    testbed.network.cluster.pause_validator(0);
+    testbed.wait_until_unready(1, "no connected source serves clients");
+    assert!(testbed.get_gauge(1, "follower_lag_milliseconds") > Some(0));
+    testbed.network.cluster.resume_validator(0);
+    testbed.assert_transfers(1, &[height, testbed.network.settle_transfer()]);
+}
+
+#[test]
+fn follower_forwards_streams_past_a_stopped_source() {
+    const BATCH_COUNT: u64 = 500;
+    let mut testbed = Testbed::start(&[0, 1]);
+    let file = ClientFile::read(&testbed.followers.layout().get_follower_client_file(0)).unwrap();
+    let generated = &testbed.network.generated;
+    let (genesis, key) = (
+        generated.genesis.clone(),
+        generated.participant_keys[0].clone(),
+    );
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let client = Client::new(genesis, ClientOptions::from_file(&file).unwrap()).unwrap();
+    let participant = Participant::new(client, ParticipantId(0), key);
+    // One of the two is the subscribed source.
+    for index in [0, 1] {
+        wait_until(|| testbed.get_gauge(0, "follower_sources") == Some(2));
+        testbed.network.cluster.pause_validator(index);
+        let transfer = Transfer::new(AccountId(0), AccountId(PAYEE), 1);
+        let submissions =
+            (0..BATCH_COUNT).map(|_| participant.send_transfers(vec![transfer.clone()]));
+        for result in runtime.block_on(join_all(submissions)) {
+            result.unwrap();
+        }
+        testbed.network.cluster.resume_validator(index);
+    }
+    wait_until(|| {
+        testbed
+            .read_payee(0)
+            .is_some_and(|(_, count)| count == 2 * BATCH_COUNT)
+    });
+    wait_until(|| testbed.get_gauge(0, "mempool_batches") == Some(0));
+}
+
+#[test]
+fn follower_counts_toward_no_confirmation() {
+    let testbed = Testbed::start(&[0]);
+    let height = testbed.settle_transfer(0);
+    let balance_command = format!("balance {PAYEE} --timeout-s 3");
+    let build_endpoint = |validator, url| EndpointEntry {
+        validator: ValidatorId(validator),
+        url,
+        token_file: Some(testbed.network.get_path("operator.token")),
+    };
+
+    testbed.edit_client_file(|file| file.confirmation_count = None);
+    testbed
+        .run_command(0, &format!("block {height}"))
+        .assert_result(0, "");
+    assert_eq!(testbed.run_command(0, &balance_command).exit_code, 1);
+
+    testbed.edit_client_file(|file| {
+        file.confirmation_count = Some(2.try_into().unwrap());
+        file.endpoints = vec![build_endpoint(0, None)];
+    });
+    let output = testbed.run_command(0, "find absent --timeout-s 3");
+    output.assert_result(1, "2 validators");
+
+    testbed.edit_client_file(|file| {
+        file.endpoints = vec![build_endpoint(1, Some(file.followers.remove(0).url))];
+        file.confirmation_count = Some(1.try_into().unwrap());
+    });
+    (testbed.run_command(0, &balance_command)).assert_result(1, "list it as [[follower]]");
+}
+
+#[test]
+fn source_reloads_its_list_of_followers() {
+    let testbed = Testbed::start(&[0]);
+    let directory = testbed.sources[0].get_follower_directory();
+    fs::write(directory.join("damaged.pub"), "ml-dsa-44:00").unwrap();
+    fs::rename(directory.join("0.pub"), directory.join("0.revoked")).unwrap();
+    testbed.wait_until_unready(0, "list this follower's public key");
+    let height = testbed.network.settle_transfer();
+    assert!(testbed.get_gauge(0, "executed_height").unwrap() < height);
+    fs::rename(directory.join("0.revoked"), directory.join("0.pub")).unwrap();
+    testbed.assert_transfers(0, &[height]);
+    let log = fs::read_to_string(testbed.network.generated.layout.get_log_file(0)).unwrap();
+    assert_eq!(log.matches("damaged.pub").count(), 1);
+}
+
+#[test]
+fn commands_name_a_wrong_role_and_a_missing_key() {
+    let mut testbed = Testbed::generate(1, |_| {});
+    testbed.add_follower(&[0]);
+    let network = &testbed.network;
+    fs::remove_file(network.get_path("followers/0/keys/replication.key")).unwrap();
+    for (arguments, expected_text) in [
+        ("node --config followers/0/node.toml", "saltmarsh follow"),
+        (
+            "follow --config validators/0/node.toml",
+            "has no [[source]]",
+        ),
+        (
+            "follow --config followers/0/node.toml",
+            "saltmarsh key generate",
+        ),
+    ] {
+        network
+            .run_command(arguments)
+            .assert_result(78, expected_text);
+    }
+}
