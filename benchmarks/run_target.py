@@ -46,6 +46,8 @@ def list_overload_targets(capacity: float) -> dict[str, list[str]]:
 def list_targets() -> dict[str, list[str]]:
     contention = "contention=[{at_s=20,duration_s=10,thread_count=64}]"
     wiped_disk = 'fault=[{at_s=10,duration_s=5,kind="wipe_disk",validators="random:1"}]'
+    # The second follower has one source, at a round trip of 100 ms.
+    followers = "follower=[{sources=[0,1,2],outage_s=[15,45]},{sources=[3]}]"
     # 13 validators tolerate four faults, so these are four of the seven of `byzantine`.
     behaviors = ["equivocate", "slow_leader", "withhold_votes", "request_flood"]
     byzantine_faults = ",".join(
@@ -77,6 +79,7 @@ def list_targets() -> dict[str, list[str]]:
         "O7": emulate("next_leaders", 151),
         "O7-partition": emulate("partition_restart", 151),
         "R2": emulate("peak_reads", 13),
+        "R4": emulate("peak_singles", 13, followers),
     }
 
 
@@ -110,6 +113,10 @@ def format_figures(report: dict[str, Any]) -> str:
     }
     if "feed_latency_ms" in report:
         figures["feed_p99_ms"] = report["feed_latency_ms"]["p99"]
+    for index, follower in enumerate(report.get("followers", [])):
+        for name in ["p50", "p99", "max"]:
+            figures[f"follower.{index}.lag_{name}_ms"] = follower["lag_ms"][name]
+        figures[f"follower.{index}.catch_up_ms"] = follower["catch_up_ms"]
     for index, fault in enumerate(report["faults"]):
         if fault["undone_at_s"] is not None:
             figures[f"fault.{index}.resume_ms"] = fault["resume_ms"]

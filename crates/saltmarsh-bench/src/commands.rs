@@ -75,8 +75,8 @@ pub enum Command {
         #[arg(required = true)]
         histories: Vec<PathBuf>,
     },
-    /// Run one validator. The other commands start this one.
-    #[command(hide = true, alias = "node")]
+    /// Run one validator or follower. The other commands start this one.
+    #[command(hide = true, aliases = ["node", "follow"])]
     Validator(ValidatorOptions),
     /// Run one load generator. `run` starts this one.
     #[command(hide = true)]
@@ -227,6 +227,10 @@ fn refuse_links(workload: &Workload) -> Result<()> {
     ensure!(
         workload.links.is_none(),
         "the workload has a links table, which only the run command applies"
+    );
+    ensure!(
+        workload.followers.is_empty(),
+        "the workload has followers, which only the run command starts"
     );
     Ok(())
 }

@@ -13,7 +13,7 @@ use saltmarsh_types::json::format_public_key;
 use crate::credentials::distribute_operator_token;
 use crate::endpoints::Endpoints;
 use crate::error::{DevnetError, Result};
-use crate::layout::NetworkLayout;
+use crate::layout::{DATA_DIRECTORY_NAME, KEY_DIRECTORY_NAME, NetworkLayout};
 
 /// A node of a generated network that serves followers.
 #[derive(Debug, Clone)]
@@ -88,6 +88,8 @@ pub fn generate_follower(
     let public_key_file = create_replication_key(&followers, index)?;
     let endpoints = Endpoints::new("127.0.0.1", 0, api_port);
     let mut config = NodeConfig {
+        key_directory: KEY_DIRECTORY_NAME.into(),
+        data_directory: DATA_DIRECTORY_NAME.into(),
         validator_id: None,
         peer: Default::default(),
         followers: None,

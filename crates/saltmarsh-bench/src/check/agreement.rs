@@ -61,5 +61,13 @@ impl Analysis<'_> {
                 ));
             }
         }
+        for event in &self.history.follower_blocks {
+            let (follower, height, block) = (event.follower, event.height, event.block);
+            if let Some(expected) = known_blocks.get(&height).filter(|&&known| known != block) {
+                report(format!(
+                    "follower {follower} has block {block} at height {height}; expected {expected}"
+                ));
+            }
+        }
     }
 }

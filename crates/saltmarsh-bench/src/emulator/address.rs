@@ -17,6 +17,7 @@ const FIRST_CLIENT_PREFIX: u16 = 0x7f81;
 const CLIENT_HOST: u16 = 0xfffe;
 const PEER_PORT: u16 = 7400;
 const API_PORT: u16 = 7401;
+const FOLLOWER_PORT: u16 = 7402;
 
 /// The source of every client connection.
 pub const CLIENT_ADDRESS: Ipv4Addr = build_address(LOCAL_PREFIX, CLIENT_HOST);
@@ -79,6 +80,15 @@ pub fn get_endpoints(validator: usize) -> Endpoints {
     Endpoints {
         peer_address: format!("{}:{PEER_PORT}", get_peer_address(validator)),
         ..Endpoints::new(&host, PEER_PORT, API_PORT)
+    }
+}
+
+/// The peer addresses of the result are those at which `validator` serves followers.
+pub fn get_follower_endpoints(validator: usize) -> Endpoints {
+    Endpoints {
+        peer_address: format!("{}:{FOLLOWER_PORT}", get_peer_address(validator)),
+        peer_listen_address: (get_source_address(validator), FOLLOWER_PORT).into(),
+        ..get_endpoints(validator)
     }
 }
 

@@ -19,7 +19,10 @@ use std::thread::{self, JoinHandle};
 use anyhow::Result;
 use parking_lot::Mutex;
 
-pub use address::{get_client_api_url, get_endpoints, get_source_address, get_tls_endpoints};
+pub use address::{
+    get_client_api_url, get_endpoints, get_follower_endpoints, get_source_address,
+    get_tls_endpoints,
+};
 pub use device::enter_network_namespace;
 pub use statistics::EmulatorStatistics;
 

@@ -24,6 +24,7 @@ pub enum Record {
     Block(LedgerBlock),
     DownloadFailure(DownloadFailure),
     Finalization(Finalization),
+    FollowerBlock(FollowerBlock),
     TermStart(TermStart),
     TermEndVote(TermEndVote),
     Fault(FaultChange),
@@ -59,6 +60,15 @@ impl std::fmt::Display for Role {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.serialize(formatter)
     }
+}
+
+/// A follower has executed a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerBlock {
+    pub follower: usize,
+    pub height: u64,
+    pub block: Fingerprint,
+    pub time_us: Microseconds,
 }
 
 /// The SDK clients through which a load generator submits.

@@ -1,6 +1,7 @@
 //! Runs one host's validators, applies the workload's faults to them, and records what they did.
 
 mod contention;
+mod followers;
 mod processes;
 mod resources;
 mod schedule;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use anyhow::Result;
 use saltmarsh_types::{Decode, Header};
 
+use self::followers::Followers;
 use self::processes::Processes;
 use self::resources::ResourceMeter;
 use self::schedule::{Action, FaultSchedule};
@@ -37,6 +39,7 @@ pub struct Host<'a> {
     validators: BTreeSet<usize>,
     output_directory: &'a Path,
     processes: Processes,
+    followers: Followers<'a>,
     schedule: FaultSchedule<'a>,
     meter: ResourceMeter,
     start_ticks: CoreTicks,
@@ -58,9 +61,11 @@ impl<'a> Host<'a> {
         eprintln!("starting {} validators", validators.len());
         let (event_sender, events) = channel();
         let links = network.workload.links.as_ref();
+        let node_count = network.workload.network.validators + network.workload.followers.len();
         let mut host = Self {
+            followers: Followers::generate(network, &output_directory.join("logs"))?,
             emulator: links
-                .map(|links| Emulator::start(links, network.workload.network.validators))
+                .map(|links| Emulator::start(links, node_count))
                 .transpose()?,
             network,
             output_directory,
@@ -78,6 +83,7 @@ impl<'a> Host<'a> {
             events,
         };
         host.update_processes()?;
+        host.followers.update_processes(Microseconds::MIN)?;
         Ok(host)
     }
 
@@ -89,6 +95,7 @@ impl<'a> Host<'a> {
             .filter(|&&validator| self.processes.get_state(validator).is_running);
         if running_validators.count() >= self.network.genesis.validator_set().quorum() {
             self.processes.cluster.wait_until_ready(timeout)?;
+            self.followers.processes.cluster.wait_until_ready(timeout)?;
         }
         Ok(())
     }
@@ -116,6 +123,8 @@ impl<'a> Host<'a> {
             if clock.get_time_us() >= next_poll_us {
                 next_poll_us = clock.get_time_us() + POLL_INTERVAL;
                 self.record_exits(&clock, &recorder);
+                self.followers.update_processes(clock.get_time_us())?;
+                self.followers.record_blocks(&clock, &recorder);
                 if should_stop() {
                     break;
                 }

@@ -10,7 +10,7 @@ use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
-use saltmarsh_devnet::LocalCluster;
+use saltmarsh_devnet::{LocalCluster, NetworkLayout};
 
 use super::schedule::ValidatorState;
 use crate::channel::{receive_messages, send_message};
@@ -18,6 +18,22 @@ use crate::files::copy_directory;
 use crate::network::Network;
 use crate::traffic::PADDING_SIGNER;
 use crate::validator::ValidatorEvent;
+
+/// Unlike the executable's path, this link survives a rebuild during the run.
+const PROGRAM: &str = "/proc/self/exe";
+
+fn link_log_file(
+    layout: &NetworkLayout,
+    index: usize,
+    log_directory: &Path,
+    role: &str,
+) -> Result<()> {
+    let log_file = std::path::absolute(log_directory.join(format!("{role}-{index}.log")))?;
+    fs::create_dir_all(log_directory)
+        .and_then(|()| fs::write(&log_file, ""))
+        .and_then(|()| std::os::unix::fs::symlink(&log_file, layout.get_log_file(index)))
+        .with_context(|| format!("cannot create {}", log_file.display()))
+}
 
 #[derive(Default)]
 struct Process {
@@ -40,8 +56,7 @@ impl Processes {
         log_directory: &Path,
         events: Sender<(usize, ValidatorEvent)>,
     ) -> Result<Self> {
-        // Unlike the executable's path, this link survives a rebuild during the run.
-        let program = Path::new("/proc/self/exe");
+        let program = Path::new(PROGRAM);
         let workload = &network.workload;
         let byzantine_faults =
             (0..workload.faults.len()).filter(|&index| workload.faults[index].behavior.is_some());
@@ -62,19 +77,32 @@ impl Processes {
                     .then(|| format!("--byzantine-key-file={}", key_file.display())),
             );
             cluster.set_command(validator, program, &arguments);
-            let log_file =
-                std::path::absolute(log_directory.join(format!("validator-{validator}.log")))?;
-            fs::create_dir_all(log_directory)
-                .and_then(|()| fs::write(&log_file, ""))
-                .and_then(|()| {
-                    std::os::unix::fs::symlink(&log_file, network.layout.get_log_file(validator))
-                })
-                .with_context(|| format!("cannot create {}", log_file.display()))?;
+            link_log_file(&network.layout, validator, log_directory, "validator")?;
         }
         let processes = validators
             .iter()
             .map(|&validator| (validator, Process::default()))
             .collect();
+        Ok(Self {
+            cluster,
+            processes,
+            events,
+        })
+    }
+
+    /// Like [`Self::new`], for the followers of `network`. Their indexes replace those of validators.
+    pub fn for_followers(
+        network: &Network,
+        log_directory: &Path,
+        events: Sender<(usize, ValidatorEvent)>,
+    ) -> Result<Self> {
+        let layout = network.layout.to_follower_layout();
+        let (mut cluster, mut processes) = (LocalCluster::new(&layout, PROGRAM), BTreeMap::new());
+        for index in 0..cluster.validator_count() {
+            cluster.set_command(index, PROGRAM, &["--verify-cost-us=0"]);
+            link_log_file(&layout, index, log_directory, "follower")?;
+            processes.insert(index, Process::default());
+        }
         Ok(Self {
             cluster,
             processes,

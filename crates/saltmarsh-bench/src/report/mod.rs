@@ -3,6 +3,7 @@
 mod cpu;
 mod emulator;
 mod faults;
+mod followers;
 mod leadership;
 mod phases;
 mod plot;
@@ -22,6 +23,7 @@ use serde::Serialize;
 pub use cpu::{CpuReport, MachineReport, ProcessCpu, ThreadCpu, ValidatorCpu};
 pub use emulator::EmulatorReport;
 pub use faults::FaultReport;
+pub use followers::FollowerReport;
 pub use leadership::LeadershipReport;
 pub use phases::PhaseReport;
 pub use recovery::RecoveryReport;
@@ -54,6 +56,8 @@ pub struct Report {
     pub finality_latency_ms: Latency,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feed_latency_ms: Option<Latency>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<FollowerReport>,
     pub max_finality_gap_ms: f64,
     pub max_proof_bytes: usize,
     pub phases: Vec<PhaseReport>,
@@ -193,6 +197,7 @@ impl Report {
                         .flat_map(|feed| feed.deliveries.iter().copied()),
                 )
             }),
+            followers: followers::build_follower_reports(analysis),
             max_finality_gap_ms: to_milliseconds(analysis.find_longest_gap(0, duration_us).1),
             max_proof_bytes: history
                 .list_proofs()

@@ -154,6 +154,15 @@ impl Display for Report {
             ),
             ("acknowledgement", self.ack_latency_ms.to_string()),
         ];
+        rows.extend(self.followers.iter().map(|follower| {
+            let catch_up = follower
+                .catch_up_ms
+                .map(|time_ms| format!("; caught up in {time_ms:.0} ms"));
+            (
+                "follower lag",
+                format!("{}{}", follower.lag_ms, catch_up.unwrap_or_default()),
+            )
+        }));
         rows.extend(
             self.feed_latency_ms
                 .iter()

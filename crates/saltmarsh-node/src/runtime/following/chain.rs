@@ -55,8 +55,11 @@ pub(super) fn run_chain_loop(
                 state.validator_set().parameters().max_clock_skew_ms,
             );
         }
-        let has_source = !node.services.get_peer_positions().is_empty();
-        let output = chain.publish_state(has_source && !node.is_stale_follower());
+        // A source that returns may have another chain, which only a new block rules out.
+        if node.services.get_peer_positions().is_empty() {
+            status.lock().serving_deadline = Duration::ZERO;
+        }
+        let output = chain.publish_state(!node.is_stale_follower());
         publisher.publish_blocks(chain.validators(), &output.finalized);
         chain.update_mempool();
         if has_changed {

@@ -5,7 +5,7 @@ use std::fs;
 use futures_util::future::join_all;
 use saltmarsh_api::files::{ClientFile, EndpointEntry};
 use saltmarsh_client::{Client, ClientOptions, Participant};
-use saltmarsh_types::{AccountId, ParticipantId, Transfer, ValidatorId};
+use saltmarsh_types::{AccountId, Outcome, ParticipantId, Transfer, ValidatorId};
 
 use super::{PAYEE, Testbed};
 use crate::support::wait_until;
@@ -76,10 +76,9 @@ fn follower_forwards_streams_past_a_stopped_source() {
         wait_until(|| testbed.get_gauge(0, "follower_sources") == Some(2));
         testbed.network.cluster.pause_validator(index);
         let transfer = Transfer::new(AccountId(0), AccountId(PAYEE), 1);
-        let submissions =
-            (0..BATCH_COUNT).map(|_| participant.send_transfers(vec![transfer.clone()]));
+        let submissions = (0..BATCH_COUNT).map(|_| participant.send_transfer(transfer.clone()));
         for result in runtime.block_on(join_all(submissions)) {
-            result.unwrap();
+            assert_eq!(result.unwrap().outcome, Outcome::Settled);
         }
         testbed.network.cluster.resume_validator(index);
     }
@@ -113,7 +112,7 @@ fn follower_counts_toward_no_confirmation() {
         file.endpoints = vec![build_endpoint(0, None)];
     });
     let output = testbed.run_command(0, "find absent --timeout-s 3");
-    output.assert_result(1, "2 validators");
+    output.assert_result(1, "1 validators can confirm the result");
 
     testbed.edit_client_file(|file| {
         file.endpoints = vec![build_endpoint(1, Some(file.followers.remove(0).url))];

@@ -11,6 +11,9 @@ use crate::support::{TIMEOUT, wait_until};
 impl Testbed {
     fn rotate_keys(&self, index: usize) {
         let network = &self.network;
+        network
+            .run_command("export validators")
+            .assert_result(0, "");
         (network.run_validator_command(index, "request update --new-keys")).assert_result(0, "");
         for arguments in [
             &format!(
@@ -100,11 +103,12 @@ fn follower_of_a_pruned_source_starts_from_a_snapshot_and_reports_the_gap() {
     testbed.start_follower(0);
     testbed.assert_transfers(0, &[height, testbed.settle_transfer(0)]);
     wait_until(|| {
-        let (status, body) = testbed
-            .send_request(0, &format!("/v1/blocks/{height}"))
-            .unwrap();
-        assert_ne!(status, 200);
-        body.contains("history_pruned")
+        let output = testbed.run_command(
+            0,
+            &format!("proof feed 0 --to-height {height} --timeout-s 2"),
+        );
+        output.assert_result(1, "history_");
+        output.stderr.contains("history_pruned")
     });
 }
 
