@@ -104,13 +104,12 @@ impl Synchronizer {
         size_bytes: usize,
     ) -> Result<Result<(), Violation>, EngineError> {
         let headers = verified.list_headers();
-        if let Err(cause) = self.check_incarnation(&headers) {
+        let certified_header = match &verified {
+            Verified::Finalization(finalization, _) => Some(&finalization.header),
+            _ => None,
+        };
+        if let Some(cause) = self.find_reversal(&headers, certified_header)? {
             return Ok(Err(cause));
-        }
-        if let Verified::Finalization(finalization, _) = &verified
-            && is_skipped_by_restart(&self.services.block_store, &finalization.header)?
-        {
-            return Ok(Err(Violation::ReversedBlock(finalization.header.height)));
         }
         let finalization = match &verified {
             _ if purpose == Purpose::ForkProof => {
@@ -140,12 +139,20 @@ impl Synchronizer {
         Ok(Ok(()))
     }
 
-    fn check_incarnation(&self, headers: &[&Header]) -> Result<(), Violation> {
-        let history = self.services.block_store.restart_history();
-        let reversed = headers.iter().find(|header| is_reversed(&history, header));
-        reversed.map_or(Ok(()), |header| {
-            Err(Violation::ReversedBlock(header.height))
-        })
+    /// `certified_header` is that of a finalization which came with `headers`.
+    fn find_reversal(
+        &self,
+        headers: &[&Header],
+        certified_header: Option<&Header>,
+    ) -> Result<Option<Violation>, EngineError> {
+        let block_store = &self.services.block_store;
+        let history = block_store.restart_history();
+        let mut reversed = (headers.iter().copied().chain(certified_header))
+            .find(|header| is_reversed(&history, header));
+        if let (None, Some(header)) = (reversed, certified_header) {
+            reversed = is_skipped_by_restart(block_store, header)?.then_some(header);
+        }
+        Ok(reversed.map(|header| Violation::ReversedBlock(header.height)))
     }
 
     /// Returns `None` if `headers` agree with the stored chain, and otherwise whether `peer` is at fault.
@@ -182,10 +189,9 @@ impl Synchronizer {
             Ok(Some(received)) => {
                 let headers = Vec::from_iter(received.blocks.iter().map(|block| &block.header));
                 let finalization = received.finalization.clone();
-                let anchor = [&finalization.header];
-                let conflict = match self.check_incarnation(&[&headers, &anchor[..]].concat()) {
-                    Ok(()) => self.find_conflict(now, peer, &headers, Some(finalization))?,
-                    error => Some(error),
+                let conflict = match self.find_reversal(&headers, Some(&finalization.header))? {
+                    None => self.find_conflict(now, peer, &headers, Some(finalization))?,
+                    Some(cause) => Some(Err(cause)),
                 };
                 conflict.unwrap_or_else(|| {
                     let last_height = received.blocks[received.blocks.len() - 1].header.height;
