@@ -40,6 +40,15 @@ groups:
           summary: "The validator does not vote. Check its keys, its membership and the log."
           runbook_url: docs/runbooks.md#a-validator-is-not-ready
 
+      - alert: SaltmarshFollowerLags
+        expr: saltmarsh_follower_lag_milliseconds > 3000
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The follower's latest block is over 3 s old. /health/ready gives the reason."
+          runbook_url: docs/runbooks.md#a-follower-lags
+
       - alert: SaltmarshQuorumAtRisk
         expr: saltmarsh_voting_peers + saltmarsh_voting - saltmarsh_quorum < (saltmarsh_validators - saltmarsh_quorum) / 2
         for: 2m

@@ -5,8 +5,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
+use saltmarsh_engine::PeerPosition;
 use saltmarsh_engine::sync::{
-    MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncConfig, SyncMessage,
+    FollowerMessage, MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncConfig, SyncMessage,
 };
 use saltmarsh_types::{
     Decode, DecodeError, Digest, Encode, Epoch, HEADER_BYTES, Height, MAX_BLOCK_TRANSFERS,
@@ -61,6 +62,50 @@ fn generate_message() -> impl Strategy<Value = SyncMessage> {
     )
 }
 
+fn generate_follower_message() -> impl Strategy<Value = FollowerMessage> {
+    let items = vec(vec(any::<u8>(), 0..200).prop_map(Bytes::from), 1..4);
+    (any::<(u64, u64, Index)>(), items).prop_map(|((id, height, variant), items)| {
+        let (height, path) = (Height(height), vec![Digest::default(); id as usize % 4]);
+        let position = PeerPosition {
+            epoch: Epoch(id),
+            finalized_height: height,
+        };
+        let messages = [
+            FollowerMessage::Subscribe {
+                id,
+                next_height: height,
+            },
+            FollowerMessage::Unsubscribe,
+            FollowerMessage::Position(None),
+            FollowerMessage::Position(Some(position)),
+            FollowerMessage::Batches(items.clone()),
+            FollowerMessage::Blocks {
+                id,
+                first_height: height,
+                finalization: items[0].clone(),
+                range: Response::Range { items, path },
+            },
+        ];
+        variant.get(&messages).clone()
+    })
+}
+
+fn check_canonical_encoding<T: Encode + Decode + PartialEq + std::fmt::Debug>(
+    message: T,
+    index: Index,
+    byte: u8,
+) -> Result<(), TestCaseError> {
+    let mut bytes = message.to_bytes();
+    prop_assert_eq!(T::from_slice(&bytes), Ok(message));
+    let offset = index.index(bytes.len());
+    prop_assert!(T::from_slice(&bytes[..offset]).is_err());
+    bytes[offset] = byte;
+    if let Ok(decoded) = T::from_slice(&bytes) {
+        prop_assert_eq!(decoded.to_bytes(), bytes);
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 5_000,
@@ -71,14 +116,12 @@ proptest! {
 
     #[test]
     fn decoder_accepts_only_canonical_bytes(message in generate_message(), index: Index, byte: u8) {
-        let mut bytes = message.to_bytes();
-        prop_assert_eq!(SyncMessage::from_slice(&bytes), Ok(message));
-        let offset = index.index(bytes.len());
-        prop_assert!(SyncMessage::from_slice(&bytes[..offset]).is_err());
-        bytes[offset] = byte;
-        if let Ok(decoded) = SyncMessage::from_slice(&bytes) {
-            prop_assert_eq!(decoded.to_bytes(), bytes);
-        }
+        check_canonical_encoding(message, index, byte)?;
+    }
+
+    #[test]
+    fn follower_decoder_accepts_only_canonical_bytes(message in generate_follower_message(), index: Index, byte: u8) {
+        check_canonical_encoding(message, index, byte)?;
     }
 }
 

@@ -275,7 +275,7 @@ impl<'a> Publisher<'a> {
             payload_size: header.payload_size,
         });
         drop(recent_blocks);
-        if !is_catch_up {
+        if !is_catch_up && self.node.follower.is_none() {
             self.record_latencies(now, header);
         }
     }

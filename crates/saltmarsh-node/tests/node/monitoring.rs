@@ -55,7 +55,10 @@ async fn alert_rules_and_dashboard_name_only_exported_metrics() {
         .flat_map(|text| {
             text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_')
         })
-        .filter(|word| word.starts_with("saltmarsh_"))
+        // Only a follower exports its lag, which the tests of followers read.
+        .filter(|word| {
+            word.starts_with("saltmarsh_") && *word != "saltmarsh_follower_lag_milliseconds"
+        })
         .collect();
     assert!(!names.is_empty());
     for name in names {

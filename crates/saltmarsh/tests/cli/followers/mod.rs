@@ -1,5 +1,6 @@
 //! Followers as real processes.
 
+mod archive;
 mod clients;
 mod faulty_sources;
 mod recovery;

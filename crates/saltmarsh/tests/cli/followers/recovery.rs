@@ -72,7 +72,7 @@ fn follower_survives_kills_an_empty_disk_and_key_rotations_of_its_source() {
 }
 
 /// Returns a network whose only source has pruned the transfer at the returned height.
-fn prune_transfer(has_archive: bool) -> (Testbed, u64) {
+pub(super) fn prune_transfer(has_archive: bool) -> (Testbed, u64) {
     let mut testbed = Testbed::generate(1, |spec| {
         spec.parameters.block_interval_ms = 10;
         let config = &mut spec.node_config;
@@ -92,7 +92,7 @@ fn prune_transfer(has_archive: bool) -> (Testbed, u64) {
         .unwrap();
     testbed.network.start_validators();
     let height = testbed.network.settle_transfer();
-    testbed.network.restart_validators();
+    testbed.network.seal_block(height);
     (testbed, height)
 }
 
@@ -110,23 +110,6 @@ fn follower_of_a_pruned_source_starts_from_a_snapshot_and_reports_the_gap() {
         output.assert_result(1, "history_");
         output.stderr.contains("history_pruned")
     });
-}
-
-#[test]
-#[ignore = "the archive's first window takes 1,024 blocks"]
-fn follower_of_a_pruned_source_serves_the_history_of_the_archive() {
-    let (mut testbed, height) = prune_transfer(true);
-    testbed.network.wait_for_pruning(0, height);
-    testbed.start_follower(0);
-    testbed.assert_transfers(0, &[height]);
-    wait_until(|| {
-        testbed
-            .run_command(0, &format!("proof feed 0 --to-height {height}"))
-            .exit_code
-            == 0
-    });
-    let report = (testbed.network).get_json("verify proof.bin --genesis genesis.json");
-    assert_eq!(report["receipts"][0]["height"], height);
 }
 
 impl Testbed {
