@@ -31,6 +31,11 @@ impl FollowerComponents {
         if services.block_store.is_tip_lowered() {
             services.block_store.acknowledge_lowered_tip()?;
         }
+        // Catch-up ends the subscription, so it waits until that has had the time to reach its rate.
+        let sync_config = SyncConfig {
+            lag_timeout: sync_config.stall_timeout,
+            ..sync_config
+        };
         let flush_phase = ValidatorId(sync_seed as u32);
         Ok(Self {
             archiver: Archiver::new(archiver_config, flush_phase, services.clone(), None, now),

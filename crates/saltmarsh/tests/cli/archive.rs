@@ -102,7 +102,7 @@ impl Network {
     }
 
     /// A validator that obtained the block at `height` only after the restart would not seal it.
-    fn seal_block(&mut self, height: u64) {
+    pub fn seal_block(&mut self, height: u64) {
         for index in 0..self.cluster.validator_count() {
             wait_until(|| self.get_gauge(index, "executed_height") >= height);
         }

@@ -15,6 +15,8 @@ use crate::sync::{RangeRequest, Request, Response, Step};
 
 /// Time between two checks of the source's progress, and between repetitions of `Subscribe`.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The checks of a new source start this much later, because its rate starts low.
+const RAMP_UP_DURATION: Duration = Duration::from_millis(1500);
 /// A source that leaves the tip older than this must supply blocks faster than the chain makes them.
 const MAX_TIP_AGE_MS: u64 = 2_000;
 /// Blocks without their finalization are imported once they have this size.
@@ -102,6 +104,9 @@ impl Stream {
     /// Whether the tip has stalled or is falling behind. Claims do not enter, so no other source can
     /// displace one that keeps up.
     fn is_late(&mut self, step: &Step) -> bool {
+        if step.now < self.checked_at {
+            self.checked_timestamp_ms = step.tip.timestamp_ms;
+        }
         let elapsed = step.now.saturating_sub(self.checked_at);
         if elapsed < CHECK_INTERVAL {
             return false;
@@ -211,7 +216,7 @@ impl Subscription {
             id: self.latest_id,
             next_height: step.tip.height.next(),
             acknowledgement: None,
-            checked_at: step.now,
+            checked_at: step.now + RAMP_UP_DURATION,
             checked_timestamp_ms: step.tip.timestamp_ms,
             unverified: VecDeque::new(),
             verified: VecDeque::new(),
