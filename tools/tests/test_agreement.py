@@ -12,7 +12,14 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from test_verify_proof import VECTOR_DIRECTORY, VECTORS, build_arguments, run_verifier, verifier
+from test_verify_proof import (
+    VECTOR_DIRECTORY,
+    VECTORS,
+    build_arguments,
+    list_requirements,
+    run_verifier,
+    verifier,
+)
 
 PROGRAM = os.environ.get("SALTMARSH_PROGRAM")
 NOBLE_SCRIPT = os.environ.get("SALTMARSH_NOBLE_SCRIPT")
@@ -94,6 +101,8 @@ class AgreementTests(unittest.TestCase):
                 else:
                     self.verify_with_both(build_arguments(vector))
                     self.assert_equal_statuses(build_arguments(vector))
+        for arguments, expected_status in list_requirements():
+            self.assertEqual(self.assert_equal_statuses(arguments), expected_status, arguments)
 
     def test_verifiers_agree_on_malformed_trust_anchors(self):
         anchors = {

@@ -31,23 +31,48 @@ def load_vectors(prefix):
     return vectors
 
 
-VECTORS = [
-    vector
-    for prefix in ("", "version-2/", "version-3/", "falcon-1024/", "authority/", "restarts/")
-    for vector in load_vectors(prefix)
-]
+PREFIXES = ("", "version-2/", "version-3/", "version-5/", "falcon-1024/", "authority/", "restarts/")
+VECTORS = [vector for prefix in PREFIXES for vector in load_vectors(prefix)]
+
+
+def list_requirements():
+    """Return the arguments and the exit status of each vector of an expiry, a hold or a message."""
+    directory = VECTOR_DIRECTORY / "version-5"
+    manifest = json.loads((directory / "manifest.json").read_text())
+    cases = []
+    for vector in manifest["expiries"] + manifest["messages"]:
+        arguments = [directory / vector["file"], "--validators", directory / vector["validators"]]
+        if "batch" in vector:
+            arguments += ["--expect-expired", "{participant}:{id}".format(**vector["batch"])]
+        else:
+            arguments += ["--message", directory / vector["message"]]
+            arguments += ["--message-salt", vector["salt"]] if vector["salt"] else []
+        is_met = vector.get("is_expired") or vector.get("is_bound")
+        cases.append((list(map(str, arguments)), 0 if is_met else verifier.EXIT_NOT_SETTLED))
+    for vector in VECTORS:
+        for hold in vector.get("expected", {}).get("range", {}).get("holds", []):
+            arguments = [*build_arguments(vector), "--expect-expired-hold", hold["hold_cursor"]]
+            is_met = hold["result"] == "expired"
+            cases.append((arguments, 0 if is_met else verifier.EXIT_NOT_SETTLED))
+    return cases
+
 
 # An invalid vector must fail the check that it was built for, not an unrelated one.
 ERROR_PATTERNS = {
+    "entries_mismatch": "entries_root",
+    "head_mismatch": "heads_root|neighbors",
     "header_mismatch": "votes are for",
     "history_mismatch": "history",
+    "incomplete_range": "may omit or repeat",
     "invalid_evidence": "votes differ|do not conflict|signature of",
     "invalid_signature": "signature of",
     "invalid_transition": r"transition \d",
     "malformed_claim": "claim|certified_height|receipt indexes",
     "malformed_file": "truncated|trailing|outside|varint|bitmap|start with|chain has version"
-    "|does not follow",
+    "|does not follow|linked|a hold lacks|rejection_reason|content kind",
     "malformed_json": "has the hash",
+    "malformed_range": "of another|no such start|lacks its entry|do not follow|more than one claim"
+    "|does not continue|no page|heads_root",
     "missing_link": "no link",
     "outside_epoch": "outside epoch",
     "pin_conflict": "conflicts with the pin",
@@ -109,9 +134,16 @@ class VectorTests(unittest.TestCase):
                 report, expected = json.loads(output), vector["expected"]
                 self.assertEqual({key: report[key] for key in expected}, expected)
                 outcomes = {receipt["outcome"] for receipt in expected.get("receipts", [])}
-                pattern = "^VERIFIED" if outcomes <= {"settled"} else "^REJECTED"
+                pattern = "^HELD, NOT PAID" if "held" in outcomes else "^VERIFIED"
+                pattern = pattern if outcomes <= {"settled", "held"} else "^REJECTED"
                 arguments = [*build_arguments(vector), "--allow-rejected"]
                 self.assertRegex(run_verifier(arguments)[1], pattern)
+
+    def test_proves_only_the_recorded_expiries_and_messages(self):
+        cases = list_requirements()
+        self.assertGreaterEqual(len(cases), 21)
+        for arguments, expected_status in cases:
+            self.assertEqual(run_verifier(arguments)[0], expected_status, arguments)
 
     def test_accepts_only_the_expected_payment(self):
         reference = "--expect-reference 01010101-0101-0101-0101-010101010101"

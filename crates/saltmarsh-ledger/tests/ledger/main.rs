@@ -20,3 +20,4 @@ mod restrictions;
 mod suspension;
 mod transfer_options;
 mod validation;
+mod vectors;

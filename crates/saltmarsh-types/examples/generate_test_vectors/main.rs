@@ -9,6 +9,7 @@ mod authority;
 mod certificates;
 mod claims;
 mod falcon_1024;
+#[expect(dead_code, reason = "the generator of version 5 uses the rest")]
 mod manifest;
 mod restarts;
 mod version_2;

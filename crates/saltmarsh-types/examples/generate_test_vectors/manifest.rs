@@ -1,10 +1,12 @@
 //! The schema of `manifest.json`, and the verification of one vector.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use saltmarsh_types::{
-    CertificateError, Decode, DecodeError, Digest, EvidenceFile, FileKind, Height, NetworkId,
-    Proof, ProofError, TrustAnchor, VerifiedProof,
+    BatchKey, CertificateError, Decode, DecodeError, Digest, EvidenceFile, FileKind, Height,
+    HoldResult, NetworkId, Proof, ProofError, RangeProof, RangeSubject, Transfer, TrustAnchor,
+    ValidatorSet, VerifiedProof, VerifiedRange, compute_message_digest, derive_message_salt,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,13 @@ pub struct Manifest {
     pub vectors: Vec<Vector>,
     pub changes: Vec<ChangeVector>,
     pub batches: Vec<BatchVector>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expiries: Vec<ExpiryVector>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub messages: Vec<MessageVector>,
+    /// The paths of all stored blocks, from height 0.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocks: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +80,53 @@ pub struct ChangeVector {
 pub struct BatchVector {
     pub file: String,
     pub digest: Digest,
+}
+
+/// Whether the valid range proof `file` shows that `batch` has expired.
+#[derive(Serialize, Deserialize)]
+pub struct ExpiryVector {
+    pub file: String,
+    pub validators: String,
+    pub batch: BatchKey,
+    pub is_expired: bool,
+}
+
+impl ExpiryVector {
+    pub fn compute_result(&self, directory: &Path) -> Result<bool, ErrorClass> {
+        let validators: ValidatorSet = read_json(directory, &self.validators)?;
+        let parameters = *validators.parameters();
+        let anchor = TrustAnchor::from_validator_set(validators);
+        let range = anchor.verify_range(&read_binary(directory, &self.file)?)?;
+        Ok(range.is_batch_expired(&self.batch, &parameters))
+    }
+}
+
+/// Whether the first transfer of the valid proof `file` binds the file `message`.
+#[derive(Serialize, Deserialize)]
+pub struct MessageVector {
+    pub file: String,
+    pub validators: String,
+    pub message: String,
+    /// `None` for the default salt.
+    pub salt: Option<Digest>,
+    pub is_bound: bool,
+}
+
+impl MessageVector {
+    pub fn compute_result(&self, directory: &Path) -> Result<bool, ErrorClass> {
+        let anchor = TrustAnchor::from_validator_set(read_json(directory, &self.validators)?);
+        let proof = anchor.verify_proof(&read_binary(directory, &self.file)?)?;
+        let receipt = proof.list_receipts().next();
+        let transfer = receipt.and_then(|verified| verified.receipt().transfer());
+        let transfer = transfer.ok_or(ErrorClass("missing_transfer"))?;
+        let message = read_file(directory, &self.message);
+        let salt = self
+            .salt
+            .or_else(|| Some(derive_message_salt(transfer.reference?, &message)));
+        Ok(salt.is_some_and(|salt| {
+            transfer.options.message_digest == Some(compute_message_digest(&salt, &message))
+        }))
+    }
 }
 
 #[derive(Debug)]
@@ -173,49 +229,124 @@ impl Vector {
             let validator = anchor.verify_evidence(&EvidenceFile::from_bytes(bytes)?.0)?;
             return Ok(json!({ "validator": validator.id }));
         }
-        Ok(describe_proof(
-            &anchor.verify_proof(&Proof::from_bytes(bytes)?)?,
-        ))
+        if FileKind::detect(&bytes) == Some(FileKind::RangeProof) {
+            let range = anchor.verify_range(&RangeProof::from_bytes(bytes)?)?;
+            let mut values = describe_pages(range.pages());
+            values["range"] = describe_range(&range);
+            return Ok(values);
+        }
+        Ok(describe_pages(&[
+            anchor.verify_proof(&Proof::from_bytes(bytes)?)?
+        ]))
     }
 }
 
-fn describe_proof(proof: &VerifiedProof) -> Value {
-    let blocks = proof.blocks().iter().map(|block| {
+/// Adds the fields of the structure `extension` to the object `value`, unless they are null.
+fn add_fields(mut value: Value, extension: impl Serialize) -> Value {
+    if let (Value::Object(fields), Value::Object(added)) = (&mut value, json!(extension)) {
+        fields.extend(added.into_iter().filter(|(_, field)| !field.is_null()));
+    }
+    value
+}
+
+fn describe_transfer(transfer: Transfer) -> Value {
+    let fields = json!({
+        "payer": transfer.payer,
+        "payee": transfer.payee,
+        "amount": transfer.amount.to_string(),
+        "reference": transfer.reference,
+    });
+    let options = json!({
+        "deadline_ms": transfer.options.deadline_ms,
+        "message_digest": transfer.options.message_digest,
+        "original_reference": transfer.options.original_reference,
+        "is_linked": transfer.options.is_linked.then_some(true),
+    "is_hold": transfer.options.is_hold.then_some(true),
+    });
+    add_fields(fields, options)
+}
+
+fn describe_range(range: &VerifiedRange) -> Value {
+    let balances = range.balances();
+    let (participant, account) = match range.subject() {
+        RangeSubject::Feed(participant) => (Some(participant), None),
+        RangeSubject::Account(account) => (balances.map(|known| known.owner), Some(account)),
+    };
+    let holds = range
+        .list_hold_results()
+        .into_iter()
+        .map(|(cursor, result)| {
+            let result = match result {
+                HoldResult::Open => "open",
+                HoldResult::Accepted { .. } => "accepted",
+                HoldResult::Rejected { .. } => "rejected",
+                HoldResult::Expired => "expired",
+            };
+            json!({ "hold_cursor": cursor.to_string(), "result": result })
+        });
+    let holds = Some(Vec::from_iter(holds)).filter(|holds| !holds.is_empty());
+    let fields = json!({
+        "participant": participant,
+        "account": account,
+        "first_cursor": range.cursors().start.to_string(),
+        "next_cursor": range.cursors().end.to_string(),
+        "from_time_ms": range.find_start_time_ms(),
+        "to_time_ms": range.find_end_time_ms(),
+        "opening_balance": balances.map(|known| known.opening_balance.to_string()),
+        "closing_balance": balances.map(|known| known.closing_balance.to_string()),
+    });
+    add_fields(fields, json!({ "holds": holds }))
+}
+
+/// `pages` are one proof, or the pages of a range.
+fn describe_pages(pages: &[VerifiedProof]) -> Value {
+    let blocks = pages.iter().flat_map(VerifiedProof::blocks);
+    let blocks = BTreeMap::from_iter(blocks.map(|block| (block.height(), block)));
+    let blocks = blocks.values().map(|block| {
         json!({
             "height": block.height(),
             "digest": block.digest(),
             "timestamp_ms": block.timestamp_ms(),
         })
     });
-    let receipts = proof.list_receipts().map(|verified| {
-        let receipt = verified.receipt();
-        json!({
-            "height": verified.block().height(),
-            "position": verified.position(),
-            "participant": receipt.batch_key.participant,
-            "batch_id": receipt.batch_key.id,
-            "batch_digest": receipt.batch_digest(),
-            "index": receipt.index,
-            "outcome": receipt.outcome,
-            "transfer": receipt.transfer().map(|transfer| json!({
-                "payer": transfer.payer,
-                "payee": transfer.payee,
-                "amount": transfer.amount.to_string(),
-                "reference": transfer.reference,
-            })),
-        })
-    });
-    let balances = proof.list_balances().map(|balance| {
-        json!({
-            "checkpoint_height": balance.checkpoint_height(),
-            "account": balance.record().account,
-            "owner": balance.record().owner,
-            "balance": balance.record().balance.to_string(),
-        })
-    });
+    let receipts =
+        pages
+            .iter()
+            .flat_map(VerifiedProof::list_receipts)
+            .map(|verified| {
+                let receipt = verified.receipt();
+                let fields = json!({
+                    "height": verified.block().height(),
+                    "position": verified.position(),
+                    "participant": receipt.batch_key.participant,
+                    "batch_id": receipt.batch_key.id,
+                    "batch_digest": receipt.batch_digest(),
+                    "index": receipt.index,
+                    "outcome": receipt.outcome,
+                    "transfer": receipt.transfer().map(describe_transfer),
+                });
+                let decision = receipt.decision().map(|decision| json!({
+                "hold_cursor": decision.hold_cursor.to_string(),
+                "rejection_reason": decision.rejection_reason.map(|reason| reason.to_string()),
+            }));
+                add_fields(fields, decision)
+            });
+    let balances = pages
+        .iter()
+        .flat_map(VerifiedProof::list_balances)
+        .map(|balance| {
+            let fields = json!({
+                "checkpoint_height": balance.checkpoint_height(),
+                "account": balance.record().account,
+                "owner": balance.record().owner,
+                "balance": balance.record().balance.to_string(),
+            });
+            let extension = balance.record().extension;
+            add_fields(fields, extension.map(|extension| extension.restrictions))
+        });
     json!({
-        "certified_height": proof.finalization().header().height,
-        "certified_digest": proof.finalization().digest(),
+        "certified_height": pages[0].finalization().header().height,
+        "certified_digest": pages[0].finalization().digest(),
         "blocks": blocks.collect::<Value>(),
         "receipts": receipts.collect::<Value>(),
         "balances": balances.collect::<Value>(),

@@ -24,7 +24,7 @@ pub fn get_epoch_anchor(epoch: u64) -> Anchor {
 }
 
 pub struct Writer {
-    output_directory: PathBuf,
+    pub output_directory: PathBuf,
     pub manifest: Manifest,
 }
 
@@ -96,10 +96,10 @@ impl Writer {
 
     pub fn write_vector(&self, name: &str, bytes: &[u8], anchor: &Anchor, error: &str) -> Vector {
         let subdirectory = if error == VALID { "valid" } else { "invalid" };
-        let extension = if FileKind::detect(bytes) == Some(FileKind::Evidence) {
-            "evidence"
-        } else {
-            "proof"
+        let extension = match FileKind::detect(bytes) {
+            Some(FileKind::Evidence) => "evidence",
+            Some(FileKind::RangeProof) => "range",
+            _ => "proof",
         };
         Vector {
             name: name.to_owned(),

@@ -39,6 +39,7 @@ fn every_vector_has_its_recorded_verdict() {
     check_verdicts("", (155, 115));
     check_verdicts("version-2", (15, 7));
     check_verdicts("version-3", (8, 1));
+    check_verdicts("version-5", (123, 74));
     check_verdicts("authority", (9, 1));
     check_verdicts("falcon-1024", (6, 4));
     check_verdicts("restarts", (14, 8));
@@ -46,7 +47,12 @@ fn every_vector_has_its_recorded_verdict() {
 
 #[test]
 fn recorded_changes_produce_the_recorded_sets() {
-    for (prefix, change_count) in [("", 3), ("version-2/", 3), ("authority/", 1)] {
+    for (prefix, change_count) in [
+        ("", 3),
+        ("version-2/", 3),
+        ("authority/", 1),
+        ("version-5/", 3),
+    ] {
         let genesis: Genesis = load_json(&format!("{prefix}anchors/genesis.json"));
         let load_set = |path| {
             load_json::<ValidatorSet>(&format!("{prefix}{path}"))
@@ -90,6 +96,23 @@ fn recorded_batches_keep_their_digests_and_signatures() {
     check_batches("", 3);
     check_batches("version-3/", 1);
     check_batches("authority/", 1);
+    check_batches("version-5/", 4);
+}
+
+#[test]
+fn version_5_proofs_keep_their_expiries_and_messages() {
+    let directory = get_directory().join("version-5");
+    let manifest: Manifest = load_json("version-5/manifest.json");
+    assert_eq!((manifest.expiries.len(), manifest.messages.len()), (6, 6));
+    for vector in manifest.expiries {
+        assert_eq!(
+            vector.compute_result(&directory).unwrap(),
+            vector.is_expired
+        );
+    }
+    for vector in manifest.messages {
+        assert_eq!(vector.compute_result(&directory).unwrap(), vector.is_bound);
+    }
 }
 
 fn check_batches(prefix: &str, expected_count: usize) {

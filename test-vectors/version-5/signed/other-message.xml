@@ -1,0 +1,1 @@
+<Document>Invoice 2041</Document>
