@@ -15,11 +15,12 @@
 #   payments   Instead of the load, the old program pays one file and is killed during another. They are
 #              migrated and finished, and the old program then refuses them.
 #   rolling    Only from 0.3.0 or 0.4.0, instead of mixed. They are replaced one at a time while the old and the new client pay.
-#              The last one is replaced after the version change, if there is one, and the old client then still pays.
+#              One returns to 0.4.0 meanwhile. The version changes while a checkpoint is pending, which stops the
+#              last old validator. The network then changes to the profile high-throughput.
 #
 # The directory of OLD_PROGRAM must contain its saltmarsh-bench, and that of NEW_PROGRAM its
 # saltmarsh-witness. SEED varies the load and the moments of the kills; TRANSFERS_PER_S is the load.
-# Needs curl.
+# Needs curl and jq.
 set -euo pipefail
 shopt -s inherit_errexit
 
@@ -30,7 +31,7 @@ if ((${#scenarios[@]} == 0)); then
     scenarios=(stopped running pipelined one-down nullified stalled mixed payments)
     [[ $("$old_program" --version) == *' 0.'[12].* ]] || scenarios=(rolling stopped running pipelined stalled payments)
 fi
-protocol_version=4
+protocol_version=5
 control_script=$(realpath "$(dirname "$0")/../benchmarks/validators.sh")
 witness=${new_program%/*}/saltmarsh-witness
 host=127.$((RANDOM % 250 + 1)).$((RANDOM % 250)).1
@@ -135,7 +136,7 @@ validators = 7
 accounts = 5000
 participants = 10
 initial_balance = $initial_balance
-checkpoint_interval_blocks = 16
+checkpoint_interval_blocks = $checkpoint_interval_blocks
 block_interval_ms = $block_interval_ms
 
 [traffic]
@@ -232,10 +233,23 @@ replace_validators_in_turn() {
     done
     run_logged control_validators "$new_program" rotate 2
     wait_until_all_vote
+    [[ $("$old_program" --version) != *' 0.4.'* ]] || return_to_old_program
+    check_old_client
     last_validator=5
 }
 
-# The old program pays, reads and verifies under the new protocol version.
+# Before the version change, the old program still opens the directory and votes.
+return_to_old_program() {
+    local program
+    for program in "$old_program" "$new_program"; do
+        control_validators "$program" stop 1
+        control_validators "$program" start 1
+        wait_until_all_vote
+        wait_for_increase 1 finalized_height 3
+    done
+}
+
+# The old program pays, reads and verifies with new validators.
 check_old_client() {
     local options=(--from 0 --to 4000 --amount 1 --reference upgrade --json)
     mkdir old-client
@@ -268,21 +282,27 @@ start_new_validators() {
     control_validators "$new_program" start "$1"
 }
 
-change_protocol_version() {
+# Usage: approve_proposal NAME OPTION...
+approve_proposal() {
     local validator
-    if has_new_version; then
-        [[ $scenario != rolling ]] || control_validators "$old_program" stop 6
-        start_last_validator
-        return
-    fi
     run_logged "$new_program" export validators
-    run_logged "$new_program" governance propose --genesis network/genesis.json --protocol-version "$protocol_version" \
-        "${parameter_options[@]}"
+    run_logged "$new_program" governance propose --genesis network/genesis.json --output "$1.json" "${@:2}"
     for validator in {0..4}; do
-        run_logged "$new_program" governance approve proposal.json --genesis network/genesis.json \
-            --administration-key "network/administration/$validator.key" --output "approval-$validator.json"
+        run_logged "$new_program" governance approve "$1.json" --genesis network/genesis.json \
+            --administration-key "network/administration/$validator.key" --output "$1-approval-$validator.json"
     done
-    run_logged "$new_program" governance submit proposal.json approval-*.json &
+}
+
+has_new_checkpoint() {
+    local height
+    height=$(get_metric 0 finalized_height) && ((height % checkpoint_interval_blocks < 2))
+}
+
+change_protocol_version() {
+    local name=version-$protocol_version
+    approve_proposal "$name" --protocol-version "$protocol_version" "${parameter_options[@]}"
+    [[ $scenario != rolling ]] || wait_until has_new_checkpoint
+    "$new_program" governance submit "$name.json" "$name"-approval-*.json --json > submission.json 2>> output.log &
     local submit_pid=$!
     if [[ $scenario == mixed ]]; then
         sleep_randomly
@@ -291,13 +311,64 @@ change_protocol_version() {
     fi
     wait $submit_pid
     if [[ $scenario == rolling ]]; then
-        wait_until grep "protocol_version $protocol_version is outside the range" data/validator-6.log
-        control_validators "$old_program" kill 6
+        check_pending_checkpoint "$(jq .height submission.json)"
+        check_old_program_stops
     fi
     start_last_validator
     wait_until has_new_version
     fetch_path 0 v1/network | grep -q '"term_duration_ms":60000'
     wait_for_increase 0 term
+}
+
+# Usage: get_checkpoint_height HEIGHT
+get_checkpoint_height() {
+    "$new_program" block "$1" --min-height "$1" --timeout-s 120 --json | jq --exit-status .header.checkpoint_height
+}
+
+# Usage: check_pending_checkpoint UPGRADE_HEIGHT
+# The root of the old version's last checkpoint enters a header of the new one, and proves a balance.
+check_pending_checkpoint() {
+    local checkpoint_height=$(($1 / checkpoint_interval_blocks * checkpoint_interval_blocks))
+    local root_height=$((checkpoint_height + checkpoint_interval_blocks / 4))
+    (($(get_checkpoint_height "$1") < checkpoint_height))
+    (($(get_checkpoint_height $root_height) == checkpoint_height))
+    run_logged "$new_program" proof balance 1 --min-height $root_height --output pending-balance.proof
+    run_logged "$new_program" export chain --min-height $root_height --output chain.bin
+    "$new_program" verify pending-balance.proof --genesis network/genesis.json --chain chain.bin --json |
+        run_logged jq --exit-status ".balances[0] | .checkpoint_height == $checkpoint_height and .status == null"
+    echo "Checkpoint $checkpoint_height was pending at the version change in block $1."
+}
+
+# Usage: hash_directory DIRECTORY
+hash_directory() {
+    find "$1" -type f -print0 | sort -z | xargs -0 sha256sum | sha256sum
+}
+
+# It stops at the version change and at each later start. It also refuses a directory of the new version, and pays nothing.
+check_old_program_stops() {
+    local message="protocol_version $protocol_version is outside the range" digest
+    wait_until grep "$message" data/validator-6.log
+    wait_until flock --nonblock data/6/data/lock true
+    expect_failure 65 "$message" timeout 120 "$old_program" node --config data/6/node.toml
+    start_last_validator
+    control_validators "$new_program" stop 1
+    digest=$(hash_directory data/1/data)
+    expect_failure 78 'which a later release wrote' timeout 120 "$old_program" node --config data/1/node.toml
+    [[ $(hash_directory data/1/data) == "$digest" ]]
+    start_new_validators 1
+    SALTMARSH_STATE_DIRECTORY=$PWD/old-client expect_failure 1 'no batch was sent' \
+        "$old_program" transfer --from 0 --to 4000 --amount 1 --timeout-s 3
+}
+
+change_to_profile() {
+    approve_proposal profile --profile high-throughput
+    run_logged "$new_program" governance submit profile.json profile-approval-*.json
+    wait_for_increase 0 finalized_height 100
+    wait_until_all_vote
+    fetch_path 0 v1/network | grep -q '"max_block_transfers":16000'
+    run_logged "$new_program" transfer --from 0 --to 4000 --amount 1 --deadline-in-s 600 --proof profile.proof
+    run_logged "$new_program" proof statement 4000 --from-height "$(jq '.height + 1' submission.json)" \
+        --to-height "$(get_metric 0 finalized_height)" --timeout-s 120 --output statement.proof
 }
 
 start_last_validator() {
@@ -350,7 +421,7 @@ run_payments() {
             run_logged "$new_program" status
             run_logged "$new_program" transfer --from 0 --to 4000 --amount 20
             ;;
-        new-version)
+        version-4)
             expect_failure 1 'saltmarsh migrate' "${pay_file[@]}" files/interrupted.csv --run-id old
             run_logged "$new_program" migrate files
             # Release 0.1.0 cannot verify the new blocks, and fails before it reads the journal.
@@ -364,6 +435,12 @@ run_payments() {
             (($(get_credit "$new_program" 4000) == 131))
             (($(get_credit "$new_program" 4001) == row_count * (row_count + 1) / 2))
             ;;
+        new-version)
+            expect_failure 1 'this run sent nothing' "$old_program" transfer --file files/interrupted.csv
+            expect_failure 8 duplicate "${pay_file[@]}" files/paid.csv --run-id paid-again
+            run_logged "$new_program" transfer --from 0 --to 4000 --amount 2 --reference new-version
+            (($(get_credit "$new_program" 4000) == 133))
+            ;;
     esac
 }
 
@@ -375,7 +452,6 @@ check_history() {
         recorder_pid=
         "$witness" check network --output-directory . --interval-s 10
     fi
-    [[ $scenario != rolling ]] || check_old_client
     run_logged "$new_program" export chain --output chain.bin
     run_logged "$new_program" proof block 2 --output new-block.proof
     for proof in *.proof; do
@@ -393,7 +469,9 @@ for scenario in "${scenarios[@]}"; do
     echo "--- $scenario"
     mkdir "$work_directory/$scenario"
     cd "$work_directory/$scenario"
-    last_validator=6 block_interval_ms=400 parameter_options=()
+    last_validator=6 block_interval_ms=400 checkpoint_interval_blocks=16 parameter_options=()
+    # A checkpoint is pending for a quarter of the interval.
+    [[ $scenario != rolling ]] || checkpoint_interval_blocks=64
     if [[ $scenario =~ pipelined|one-down ]]; then
         block_interval_ms=1 parameter_options=(--parameter block_interval_ms=50)
     fi
@@ -407,8 +485,14 @@ for scenario in "${scenarios[@]}"; do
     wait_until_all_vote
     ((last_validator < 6)) || wait_until "$new_program" status --all
     run_payments old-version
+    if [[ $scenario == payments ]]; then
+        # Under version 5, no old program would get as far as its journal.
+        protocol_version=4 has_new_version || protocol_version=4 change_protocol_version
+        run_payments version-4
+    fi
     change_protocol_version
     run_payments new-version
+    [[ $scenario != rolling ]] || change_to_profile
     check_history
 done
 echo "Every upgrade passed."
