@@ -15,7 +15,7 @@ use sha2::{Digest as _, Sha256};
 
 use crate::format::Digest;
 use crate::format::batch::{BatchKey, Outcome, Transfer};
-use crate::format::proof::AccountState;
+use crate::format::proof::{AccountState, ClaimedReceipt};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct RunInfo {
@@ -111,6 +111,43 @@ pub enum Request {
     Feed { filter: FeedFilter, cursor: Cursor },
     Statement { account: u32, from_height: u64 },
     Evidence,
+    Range(RangeTarget),
+}
+
+/// What a range proof is requested of.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum RangeTarget {
+    Feed {
+        participant: u32,
+        cursor: Cursor,
+    },
+    Statement {
+        account: u32,
+        from_height: u64,
+    },
+    PastBalance {
+        account: u32,
+        height: u64,
+    },
+    /// The signer's feed throughout the validity of `key`, which excludes `to_time_ms`.
+    Expiry {
+        key: BatchKey,
+        from_time_ms: u64,
+        to_time_ms: u64,
+    },
+}
+
+/// What a verified range proof states.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RangeSummary {
+    pub first_cursor: Cursor,
+    pub next_cursor: Cursor,
+    /// Of the transfers and resolutions, as [`EntryHasher`] computes it.
+    pub digest: Digest,
+    pub balances: Option<(u64, u64)>,
+    pub blocks: Vec<(u64, Digest)>,
+    /// Whether it proves that the batch of [`RangeTarget::Expiry`] never executes.
+    pub is_expired: bool,
 }
 
 /// What the recorder authenticated with a certificate.
@@ -155,6 +192,7 @@ pub enum Response {
     },
     /// The validators that signed conflicting votes.
     Evidence(Vec<u32>),
+    Range(Box<RangeSummary>),
     /// Replaces `Account` if the response has a `held_amount`.
     AccountWithHolds(AccountState, u64),
 }
@@ -246,6 +284,20 @@ pub struct FeedEntry {
     pub transfer_index: u16,
     pub transfer: Transfer,
     pub outcome: Outcome,
+}
+
+impl FeedEntry {
+    /// Returns `None` for an operation.
+    pub fn from_claim(claimed: ClaimedReceipt) -> Option<Self> {
+        Some(Self {
+            cursor: (claimed.block.height, claimed.position),
+            timestamp_ms: claimed.block.timestamp_ms,
+            key: claimed.receipt.key,
+            transfer_index: claimed.receipt.index,
+            transfer: claimed.receipt.transfer?,
+            outcome: claimed.receipt.outcome,
+        })
+    }
 }
 
 /// An order-dependent digest of every field of a sequence of feed entries.

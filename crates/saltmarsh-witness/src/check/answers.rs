@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::queries::{ExpectedAccount, get_statement_heights};
+use super::ranges::{find_range_problem, may_lack_checkpoint};
 use super::replay::Ledger;
 use super::report::{Promise, Report};
 use crate::event::{
@@ -42,6 +43,7 @@ pub fn check_answers(record: &Record, ledger: &Ledger, report: &mut Report) {
                     checker.check_digests(proven_block.as_slice())
                 }
                 Response::Proof(proof) => checker.check_digests(&proof.blocks),
+                Response::Range(_) => checker.check_response(exchange_index, &[]),
                 _ => {}
             }
             continue;
@@ -211,7 +213,7 @@ impl AnswerChecker<'_> {
             Response::Error(code) => self.check_error(code),
             Response::Invalid(problem) => {
                 let promise = match exchange.request {
-                    Request::Proof(_) => Promise::Proofs,
+                    Request::Proof(_) | Request::Range(_) => Promise::Proofs,
                     Request::Submit { .. } | Request::BatchStatus { .. } => Promise::Durability,
                     Request::Feed { .. } | Request::Statement { .. } => Promise::Feed,
                     _ => Promise::MonotonicReads,
@@ -276,6 +278,17 @@ impl AnswerChecker<'_> {
                             .map(|state| state.1)
                     });
                     self.check_condition(Promise::Feed, expected == [Some(*opening), Some(*closing)], format_args!("opening balance {opening} and closing balance {closing} differ from the model's {expected:?}"));
+                }
+            }
+            Response::Range(range) => {
+                self.check_digests(&range.blocks);
+                if let Request::Range(target) = exchange.request {
+                    let problem = find_range_problem(self.ledger, exchange_index, target, range);
+                    self.check_condition(
+                        Promise::Feed,
+                        problem.is_none(),
+                        format_args!("{}", problem.unwrap_or_default()),
+                    );
                 }
             }
             Response::Evidence(signers) => {
@@ -398,6 +411,9 @@ impl AnswerChecker<'_> {
                 .headers
                 .get(known_height as usize)
                 .is_none_or(|header| header.checkpoint_height == 0),
+            ("checkpoint_not_found", Request::Range(target)) => {
+                may_lack_checkpoint(self.ledger, target, known_height)
+            }
             _ => false,
         };
         self.check_condition(

@@ -3,9 +3,11 @@
 mod answers;
 mod authority_record;
 pub mod download;
+mod feeds;
 mod liveness;
 mod model;
 pub mod queries;
+mod ranges;
 mod registry;
 pub mod replay;
 pub mod report;

@@ -51,6 +51,12 @@ pub struct ReferenceLog {
 }
 
 impl ReferenceLog {
+    /// Returns the height of the last reference, and the number of references.
+    pub fn get_end(&self) -> (u64, u64) {
+        let last_height = self.entry_heights.last().copied().unwrap_or(0);
+        (last_height, self.entry_heights.len() as u64)
+    }
+
     pub fn check_policy(&self, batch: &Batch) -> Result<(), Outcome> {
         if self.is_guard_required && batch.guard.is_none() && batch.proposal.is_none() {
             return Err(GUARD_REQUIRED);

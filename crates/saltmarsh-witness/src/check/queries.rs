@@ -8,12 +8,40 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
+use super::feeds::get_feeds;
 use super::model::Accounts;
-use crate::event::{Cursor, EntryHasher, Exchange, FeedEntry, FeedFilter, Request, Response};
+use crate::event::{
+    Cursor, EntryHasher, Exchange, FeedEntry, FeedFilter, RangeSummary, RangeTarget, Request,
+    Response,
+};
+
+#[derive(Clone, Copy)]
+enum PageFilter {
+    Query(FeedFilter),
+    /// A participant's proven feed, which also has its own rejections.
+    ProvenFeed(u32),
+}
+
+impl PageFilter {
+    fn matches_entry(self, accounts: &Accounts, entry: &FeedEntry) -> bool {
+        match self {
+            Self::Query(filter) => accounts.matches_filter(filter, entry),
+            Self::ProvenFeed(participant) => {
+                let feeds = get_feeds(
+                    accounts,
+                    entry.key.participant,
+                    Some(&entry.transfer),
+                    entry.outcome,
+                );
+                feeds.contains(&Some(participant))
+            }
+        }
+    }
+}
 
 struct Page {
     exchange_index: usize,
-    filter: FeedFilter,
+    filter: PageFilter,
     range: Range<Cursor>,
     hasher: EntryHasher,
 }
@@ -55,7 +83,11 @@ impl Queries {
                         .map(|state| ((state.height, state.account), None)),
                 ),
                 (Request::Feed { filter, cursor }, &Response::Entries { next_cursor, .. }) => {
-                    queries.register_page(exchange_index, filter, cursor..next_cursor)
+                    queries.register_page(
+                        exchange_index,
+                        PageFilter::Query(filter),
+                        cursor..next_cursor,
+                    )
                 }
                 (
                     Request::Statement {
@@ -70,9 +102,12 @@ impl Queries {
                     );
                     queries.register_page(
                         exchange_index,
-                        FeedFilter::Account(account),
+                        PageFilter::Query(FeedFilter::Account(account)),
                         (from_height, 0)..next_cursor,
                     );
+                }
+                (Request::Range(target), Response::Range(range)) => {
+                    queries.register_range(exchange_index, target, range)
                 }
                 _ => {}
             }
@@ -80,7 +115,25 @@ impl Queries {
         queries
     }
 
-    fn register_page(&mut self, exchange_index: usize, filter: FeedFilter, range: Range<Cursor>) {
+    fn register_range(&mut self, exchange_index: usize, target: RangeTarget, range: &RangeSummary) {
+        let filter = match target {
+            RangeTarget::Feed { participant, .. } => PageFilter::ProvenFeed(participant),
+            RangeTarget::Expiry { key, .. } => PageFilter::ProvenFeed(key.participant),
+            RangeTarget::Statement { account, .. } | RangeTarget::PastBalance { account, .. } => {
+                let heights = get_statement_heights(range.first_cursor.0, range.next_cursor);
+                self.accounts
+                    .extend(heights.map(|height| ((height, account), None)));
+                PageFilter::Query(FeedFilter::Account(account))
+            }
+        };
+        self.register_page(
+            exchange_index,
+            filter,
+            range.first_cursor..range.next_cursor,
+        );
+    }
+
+    fn register_page(&mut self, exchange_index: usize, filter: PageFilter, range: Range<Cursor>) {
         let hasher = EntryHasher::default();
         if range.is_empty() {
             self.pages.insert(exchange_index, hasher);
@@ -112,7 +165,7 @@ impl Queries {
             .with_min_len(64)
             .for_each(|page| {
                 for entry in entries {
-                    if accounts.matches_filter(page.filter, entry)
+                    if page.filter.matches_entry(accounts, entry)
                         && page.range.contains(&entry.cursor)
                     {
                         page.hasher.add_entry(entry);

@@ -8,6 +8,7 @@ use borsh::BorshDeserialize;
 use rayon::prelude::*;
 
 use super::authority_record::AuthorityRecord;
+use super::feeds::Feeds;
 use super::model::{Accounts, GuardWindow, ReferenceLog, TransferContext};
 use super::queries::Queries;
 use super::registry::Registry;
@@ -58,6 +59,7 @@ pub struct Ledger<'a> {
     pub(super) registry: Registry<'a>,
     pub queries: Queries,
     accounts: Accounts,
+    feeds: Feeds,
     executed_proposals: HashSet<Digest>,
     authority_record: AuthorityRecord,
     /// Indexed by epoch.
@@ -82,6 +84,7 @@ impl<'a> Ledger<'a> {
             registry: Registry::new(genesis),
             queries,
             accounts: Accounts::new(genesis),
+            feeds: Feeds::default(),
             executed_proposals: HashSet::new(),
             authority_record: AuthorityRecord::default(),
             epoch_rules: vec![EpochRules::new(&genesis.build_validator_set())],
@@ -99,7 +102,7 @@ impl<'a> Ledger<'a> {
         let mut set = self.genesis.build_validator_set();
         for transition in &transitions {
             set = Reader::decode_all(transition, |reader| set.verify_transition(reader))?;
-            self.epoch_rules.push(EpochRules::new(&set));
+            self.append_epoch(&set);
         }
         let tip = Reader::decode_all(&finalization, |reader| set.verify_finalization(reader))?;
         for first_height in (0..=tip.height).step_by(CHUNK_BLOCK_COUNT as usize) {
@@ -141,6 +144,10 @@ impl<'a> Ledger<'a> {
         Ok(())
     }
 
+    pub fn append_epoch(&mut self, set: &ValidatorSet) {
+        self.epoch_rules.push(EpochRules::new(set));
+    }
+
     /// Checks and executes the next block. A batch that the model does not support is an error.
     pub fn append_block(&mut self, block: Block, report: &mut Report) -> Result<()> {
         let height = self.headers.len() as u64;
@@ -157,6 +164,7 @@ impl<'a> Ledger<'a> {
             .copied()
             .unwrap_or_else(|| self.accounts.compute_supply());
         let (mut entries, mut first_index) = (Vec::new(), 0);
+        self.feeds.check_entries(&block, &self.accounts, report);
         self.accounts.expire_holds(timestamp_ms);
         for ((batch, outcomes), is_signed) in block.batches.iter().zip(signature_results) {
             let key = batch.key;
@@ -251,6 +259,13 @@ impl<'a> Ledger<'a> {
             .append_block(height, entry_count, rules.version >= 5);
         self.registry.authority_revision += u64::from(has_overflowed);
         self.check_link(&block.header, entries.len() as u64, report);
+        let participant_count = self.genesis.participants.len() as u32;
+        self.feeds.check_heads(
+            &block.header,
+            participant_count,
+            &self.reference_logs,
+            report,
+        );
         self.queries.observe_block(height, &entries, &self.accounts);
         let digest = block.header.compute_digest();
         self.history.push_leaf(hash_leaf(&digest));

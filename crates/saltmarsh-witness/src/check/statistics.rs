@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::liveness::{Gap, SECOND_US};
 use super::replay::Ledger;
-use crate::event::{BatchKind, BatchStatus, Record, Request, Response};
+use crate::event::{BatchKind, BatchStatus, RangeTarget, Record, Request, Response};
 
 pub fn describe_coverage(record: &Record, ledger: &Ledger) -> Vec<String> {
     let mut batch_counts = BTreeMap::<BatchKind, (u64, u64)>::new();
@@ -45,6 +45,12 @@ pub fn describe_coverage(record: &Record, ledger: &Ledger) -> Vec<String> {
             Response::Entries { balances: None, .. } => "feed_page",
             Response::Entries { .. } => "statement",
             Response::Evidence(_) => "evidence",
+            Response::Range(range) => match exchange.request {
+                Request::Range(RangeTarget::Statement { .. }) => "proven_statement",
+                Request::Range(RangeTarget::PastBalance { .. }) => "proven_past_balance",
+                _ if range.is_expired => "proven_expiry",
+                _ => "proven_feed",
+            },
         };
         let counts = if matches!(exchange.response, Response::Unanswered | Response::Error(_)) {
             &mut error_counts

@@ -14,7 +14,7 @@ pub struct HeaderSummary {
     pub height: u64,
     pub timestamp_ms: u64,
     pub receipt_count: u32,
-    header_hash: Digest,
+    pub header_hash: Digest,
 }
 
 impl HeaderSummary {
@@ -39,9 +39,14 @@ impl HeaderSummary {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct FeedRoots {
+    pub entries: Digest,
+    pub heads: Digest,
+}
+
 #[derive(Clone)]
 pub struct Header {
-    version: u8,
     pub epoch: u64,
     pub height: u64,
     pub view: u64,
@@ -58,6 +63,8 @@ pub struct Header {
     pub next_validator_set: Digest,
     pub checkpoint_height: u64,
     pub state_root: Digest,
+    /// `None` before header version 3.
+    pub feed_roots: Option<FeedRoots>,
     header_hash: Digest,
 }
 
@@ -69,8 +76,7 @@ impl Header {
             matches!(version, 1..=3),
             "version {version} is not from 1 to 3"
         );
-        Ok(Self {
-            version,
+        let mut header = Self {
             epoch: reader.read_u64()?,
             height: reader.read_u64()?,
             view: reader.read_u64()?,
@@ -87,23 +93,27 @@ impl Header {
             next_validator_set: reader.read_array()?,
             checkpoint_height: reader.read_u64()?,
             state_root: reader.read_array()?,
-            header_hash: {
-                if version >= 2 {
-                    let length = u16::from_be_bytes(reader.read_array()?);
-                    ensure!(
-                        length <= MAX_LEADER_STATE_BYTES,
-                        "leader_state length {length} exceeds {MAX_LEADER_STATE_BYTES}"
-                    );
-                    reader.read_slice(length.into())?;
-                }
-                let feed_roots = reader.read_slice(if version == 3 { 64 } else { 0 })?;
-                let encoding_hash = hash_parts(&[b"SM1:HEAD", reader.get_consumed_bytes(start)]);
-                match feed_roots.get(..32) {
-                    Some(entries_root) => hash_parts(&[b"SM5:HEAD", &encoding_hash, entries_root]),
-                    None => encoding_hash,
-                }
-            },
-        })
+            feed_roots: None,
+            header_hash: Digest::default(),
+        };
+        if version >= 2 {
+            let length = u16::from_be_bytes(reader.read_array()?);
+            ensure!(
+                length <= MAX_LEADER_STATE_BYTES,
+                "leader_state length {length} exceeds {MAX_LEADER_STATE_BYTES}"
+            );
+            reader.read_slice(length.into())?;
+        }
+        if version == 3 {
+            let (entries, heads) = (reader.read_array()?, reader.read_array()?);
+            header.feed_roots = Some(FeedRoots { entries, heads });
+        }
+        let encoding_hash = hash_parts(&[b"SM1:HEAD", reader.get_consumed_bytes(start)]);
+        header.header_hash = match header.feed_roots {
+            Some(roots) => hash_parts(&[b"SM5:HEAD", &encoding_hash, &roots.entries]),
+            None => encoding_hash,
+        };
+        Ok(header)
     }
 
     pub fn build_summary(&self) -> HeaderSummary {
@@ -129,11 +139,12 @@ impl Header {
 pub struct Block {
     pub header: Header,
     pub batches: Vec<(Batch, Vec<Outcome>)>,
+    /// Unchecked, because they depend on the earlier blocks.
+    pub entry_values: Vec<u8>,
 }
 
 impl Block {
-    /// Decodes `Header || payload || Outcomes`, with one run-length encoding for the whole block.
-    /// It skips the entry values that follow since header version 3.
+    /// Decodes an `ExecutedBlock`, which has one run-length encoding of all its outcomes.
     pub fn decode(reader: &mut Reader) -> Result<Self> {
         let header = Header::decode(reader)?;
         let (height, receipt_count) = (header.height, header.receipt_count);
@@ -149,10 +160,10 @@ impl Block {
             "receipt_count {receipt_count} of block {height} exceeds {MAX_RECEIPT_COUNT}"
         );
         let mut block_outcomes = decode_outcomes(reader, receipt_count as usize)?.into_iter();
-        if header.version == 3 && receipt_count > 0 {
-            let entry_values_bytes = reader.read_varint(1 << 22)?;
-            reader.read_slice(entry_values_bytes as usize)?;
-        }
+        let entry_values = match header.feed_roots.is_some() && receipt_count > 0 {
+            true => reader.read_bytes(1 << 22)?.to_vec(),
+            false => Vec::new(),
+        };
         let (mut batches, mut receipts, mut payload_receipt_count) =
             (Vec::new(), Accumulator::default(), 0);
         while !payload.remaining.is_empty() {
@@ -172,6 +183,10 @@ impl Block {
                 && receipts.compute_root() == header.receipts_root,
             "the receipts of block {height} do not match receipt_count and receipts_root"
         );
-        Ok(Self { header, batches })
+        Ok(Self {
+            header,
+            batches,
+            entry_values,
+        })
     }
 }

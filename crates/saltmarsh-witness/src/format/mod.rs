@@ -4,10 +4,12 @@ pub mod acknowledgement;
 pub mod batch;
 pub mod block;
 pub mod codec;
+pub mod entries;
 pub mod merkle;
 pub mod operation;
 pub mod proof;
 pub mod protocol;
+pub mod range;
 pub mod validators;
 
 use sha2::{Digest as _, Sha256};

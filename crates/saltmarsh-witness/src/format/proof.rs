@@ -30,6 +30,12 @@ pub struct VerifiedClaims {
     pub blocks: Vec<(u64, Digest)>,
     pub receipts: Vec<ClaimedReceipt>,
     pub accounts: Vec<AccountState>,
+    /// The start of each of `accounts`, if its record has one.
+    pub account_starts: Vec<Option<u64>>,
+    /// Those of all claimed blocks, in ascending order.
+    pub summaries: Vec<HeaderSummary>,
+    /// The full headers of the claimed ancestors.
+    pub headers: Vec<Header>,
 }
 
 /// What protocol version 5 adds to [`compute_max_proof_bytes`].
@@ -68,7 +74,7 @@ pub fn verify_claims(claims: &[u8], certified: &Header) -> Result<VerifiedClaims
     Reader::decode_all(claims, |reader| read_claims(reader, certified))
 }
 
-fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims> {
+pub fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims> {
     let certified_height = reader.read_u64()?;
     ensure!(
         certified_height == certified.height,
@@ -79,9 +85,11 @@ fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims
         blocks: vec![(certified_height, certified.compute_digest())],
         receipts: Vec::new(),
         accounts: Vec::new(),
+        account_starts: Vec::new(),
+        summaries: Vec::new(),
+        headers: Vec::new(),
     };
-    let (mut ancestor_leaves, mut ancestor_headers, mut previous_height) =
-        (Vec::new(), Vec::new(), None);
+    let (mut ancestor_leaves, mut previous_height) = (Vec::new(), None);
     for _ in 0..reader.read_varint(1 << 20)? {
         let kind = reader.read_u8()?;
         let header = match kind {
@@ -115,17 +123,19 @@ fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims
                 let header = header
                     .as_ref()
                     .context("a summarized header has balances")?;
-                claims
-                    .accounts
-                    .extend(read_balance_claims(reader, header, kind == 2)?);
+                for (state, start) in read_balance_claims(reader, header, kind == 2)? {
+                    claims.accounts.push(state);
+                    claims.account_starts.push(start);
+                }
             }
             kind => bail!("balance claims kind {kind} is unknown"),
         }
         let digest = summary.compute_block_digest(&receipts_root);
         claims.blocks.push((height, digest));
+        claims.summaries.push(summary);
         if kind != 0 {
             ancestor_leaves.push((height, hash_leaf(&digest)));
-            ancestor_headers.extend(header);
+            claims.headers.extend(header);
         }
     }
     let siblings = read_siblings(reader)?;
@@ -135,11 +145,11 @@ fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims
             history.root == certified.history_root,
             "the ancestors do not match history_root of block {certified_height}"
         );
-        for Header {
+        for &Header {
             height,
             history_root,
             ..
-        } in ancestor_headers
+        } in &claims.headers
         {
             let peaks = (0..64)
                 .filter(|level| height >> level & 1 == 1)
@@ -206,7 +216,7 @@ fn read_balance_claims(
     reader: &mut Reader,
     header: &Header,
     has_restrictions: bool,
-) -> Result<Vec<AccountState>> {
+) -> Result<Vec<(AccountState, Option<u64>)>> {
     let (account_count, metadata_digest) = (reader.read_u64()?, reader.read_slice(32)?);
     let height = header.checkpoint_height;
     let mut leaves = Vec::new();
@@ -219,12 +229,13 @@ fn read_balance_claims(
             balance: reader.read_u64()?,
         };
         let _salt = reader.read_slice(16)?;
-        let _restrictions_and_start = reader.read_slice(if has_restrictions { 9 } else { 0 })?;
+        let mut read_start = || reader.read_u8().and_then(|_restrictions| reader.read_u64());
+        let account_start = has_restrictions.then(&mut read_start).transpose()?;
         leaves.push((
             state.account.into(),
             hash_leaf(reader.get_consumed_bytes(start)),
         ));
-        Ok(state)
+        Ok((state, account_start))
     })?;
     let accounts_root = evaluate_multiproof(leaves, account_count, &read_siblings(reader)?)?.root;
     let state_root = hash_parts(&[

@@ -5,6 +5,7 @@
 
 mod guards;
 mod holds;
+mod ranges;
 mod reads;
 mod responses;
 mod session;

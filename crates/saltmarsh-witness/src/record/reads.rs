@@ -80,6 +80,14 @@ async fn send_random_request(submitter: Arc<Submitter>, validator: u32, mut rng:
         max_height.saturating_sub(rng.random_range(0..8))
     };
     let account = session.traffic.sample_account(&mut rng);
+    let provable_blocks = *session.provable_blocks.lock();
+    if let Some(blocks) = provable_blocks.filter(|_| rng.random_ratio(1, 20)) {
+        let request = Request::Range(blocks.sample_target(session, key, account, &mut rng));
+        session
+            .send_request(validator, request, blocks.last.height, None)
+            .await;
+        return;
+    }
     let request = match rng.random_range(0..1000) {
         0..100 => {
             submitter.submit_batch(validator, &batch, &mut rng).await;

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::from_slice;
 use uuid::Uuid;
 
+use super::ranges::parse_range;
 use super::session::Session;
 use crate::event::{
     BatchStatus, Cursor, EntryHasher, Execution, FeedEntry, FeedFilter, ProofSummary, ProofTarget,
@@ -143,6 +144,7 @@ pub async fn parse_response(
             parse_batch_status(session, validator, key, body).await?
         }
         Request::Proof(target) => parse_proof(session, validator, target, body).await?,
+        Request::Range(target) => parse_range(session, validator, target, body).await?,
         Request::Statement { account, .. } => parse_statement(account, &from_slice(body)?)?,
         Request::Status => {
             let json: StatusJson = from_slice(body)?;
@@ -361,24 +363,9 @@ async fn parse_binary_page(
     else {
         return Ok(None);
     };
-    let mut entries = Vec::new();
-    for ClaimedReceipt {
-        block,
-        position,
-        receipt,
-    } in verify_claims(claims, &certified)?.receipts
-    {
-        entries.push(FeedEntry {
-            cursor: (block.height, position),
-            timestamp_ms: block.timestamp_ms,
-            key: receipt.key,
-            transfer_index: receipt.index,
-            transfer: receipt
-                .transfer
-                .context("a claimed receipt has no transfer")?,
-            outcome: receipt.outcome,
-        });
-    }
+    let receipts = verify_claims(claims, &certified)?.receipts;
+    let entries: Option<_> = receipts.into_iter().map(FeedEntry::from_claim).collect();
+    let entries = entries.context("a claimed receipt has no transfer")?;
     Ok(Some((entries, next_cursor)))
 }
 

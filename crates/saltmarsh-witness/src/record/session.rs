@@ -15,6 +15,7 @@ use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
+use super::ranges::{ProvableBlocks, build_range_path};
 use super::responses::parse_response;
 use super::traffic::{Traffic, sample_zipf};
 use crate::event::{Event, Exchange, FeedFilter, ProofTarget, Request, Response, RunInfo};
@@ -50,6 +51,7 @@ pub struct Session {
     pub start: Instant,
     /// Indexed by validator ID.
     pub health: Mutex<Vec<Health>>,
+    pub provable_blocks: Mutex<Option<ProvableBlocks>>,
     max_height: AtomicU64,
     certified_headers: Mutex<BTreeMap<u64, Arc<tokio::sync::Mutex<Option<Header>>>>>,
     events: mpsc::Sender<Event>,
@@ -68,6 +70,7 @@ impl Session {
             network,
             info,
             start,
+            provable_blocks: Mutex::default(),
             max_height: AtomicU64::new(0),
             certified_headers: Mutex::default(),
             events,
@@ -180,8 +183,13 @@ impl Session {
     ) -> Result<Option<Header>> {
         let epoch = Header::decode(&mut Reader { remaining: bytes })?.epoch;
         let set = self.network.fetch_validator_set(epoch, validator).await?;
-        set.map(|set| Reader::decode_all(bytes, |reader| set.verify_finalization(reader)))
-            .transpose()
+        let Some(set) = set else { return Ok(None) };
+        let header = Reader::decode_all(bytes, |reader| set.verify_finalization(reader))?;
+        if header.feed_roots.is_some() {
+            let mut blocks = self.provable_blocks.lock();
+            *blocks = Some(ProvableBlocks::add_block(*blocks, header.build_summary()));
+        }
+        Ok(Some(header))
     }
 
     /// Returns the header at `height` after verifying its finalization, once for all callers.
@@ -236,6 +244,7 @@ fn build_path(request: Request) -> (Lane, String) {
             Interactive,
             format!("/v1/headers?from_height={height}&limit=3"),
         ),
+        Request::Range(target) => (Download, build_range_path(target)),
         Request::Evidence => (Download, "/v1/evidence".into()),
         Request::Block(height) => (Download, format!("/v1/blocks/{height}?format=binary")),
         Request::Proof(ProofTarget::Transfer(key, index)) => {
