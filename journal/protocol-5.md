@@ -1,24 +1,6 @@
 # Protocol version 5
 
-Version 5 is unreleased. Its rules and formats can still change, so only tests and benchmarks
-execute it. New networks start with version 4.
-
-## Who can execute it
-
-A process supports versions 1 to 4 until it calls `ProtocolVersion::enable_unreleased_version`.
-That function exists only with the feature `testing`. `saltmarsh-bench` and a few tests call it.
-The `saltmarsh` program never does, so it does not propose, advertise or execute version 5.
-
-Tests of the command line and of Python need validator processes. A build with both `testing` and
-debug assertions therefore also reads `SALTMARSH_TEST_UNRELEASED_PROTOCOL`. No release build has that
-code. Clients need no switch, because they execute no block.
-
-| Option | Result |
-|---|---|
-| The Cargo feature alone | Rejected. `cargo build --workspace` unifies features, so that build of `saltmarsh` would support version 5. |
-| A field of each configuration | Rejected. The ledger, the chain, the status and the handshake would all need it, until the freeze. |
-| A second program, as an example target | Rejected. `cargo test --test cli` does not rebuild examples, so tests could run an outdated one. |
-| One value per process | Chosen. A test that needs an unsupported version uses 6 if another test of its binary enables 5. |
+Release 0.5.0 starts new networks with version 5. [The release](protocol-5-release.md) describes how it was tested before that, and how it was frozen.
 
 ## Larger blocks
 
@@ -131,7 +113,7 @@ a record's leaf hash needs one SHA-256 block.
 
 | Check | Scope | Result |
 |---|---|---|
-| `saltmarsh-sim --unreleased-protocol` | 300 seeds with faults, upgrades and changes of the block limit | No violation; each new outcome occurs |
+| `saltmarsh-sim --protocol-version 5` | 300 seeds with faults, upgrades and changes of the block limit | No violation; each new outcome occurs |
 | `PROTOCOL_VERSION=5 tools/check_guarantees.sh` | 7 processes under kills and lost disks, 47,000 transfers, one run | The witness's replay agrees, with at least 400 of each new outcome |
 | A stall of 75 s, with a timeout of 10 s | 4 processes | `deadline_passed`, and `payer_not_owned` for another bank's copy |
 
@@ -146,15 +128,13 @@ written but could not be decoded, because nothing marked that the limit follows.
   transfer. The stored values then need the owners of such accounts, and the verifiers a rule for an expired hold.
 - The SDK's `get_statement`, its confirmation of an expired batch and the outbox's check of the reference log still ask f + 1 validators. Range proofs and
   heads can replace that. The Python SDK has proven feeds, but no `get_range_proof`.
-- The witness skips entry values, and requests no range proof. The simulator checks both roots only by executing and replaying blocks.
+- The simulator checks both roots only by executing and replaying blocks.
 - A feed has no index, so a gap in an old one is searched block by block.
 - Payment files and CSV statements have no columns for the options.
 - The benchmark's model knows the options, but its traffic has none.
 - The censorship scenarios never use version 5. Neither the service rule nor the throughput of a large
   network was measured with a raised limit.
 - The decoders accept 32,000 receipt claims for a block of any version. No valid block before version 5 has more than 4,000.
-- The freeze: add test vectors, remove "unreleased" from the documentation, raise `LATEST` and the
-  storage's `DIRECTORY_VERSION`, and delete `enable_unreleased_version` and its variable.
 
 ## A wrong guess
 

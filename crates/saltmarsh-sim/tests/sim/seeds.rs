@@ -82,6 +82,14 @@ fn promises_hold_with_any_number_of_lost_disks() {
         ..RunOptions::default()
     };
     run_campaign(3000..4000, options);
+    let protocol_version = Some(5);
+    run_campaign(
+        8000..8300,
+        RunOptions {
+            protocol_version,
+            ..options
+        },
+    );
 }
 
 #[test]
@@ -93,6 +101,14 @@ fn promises_hold_with_fewer_than_four_validators() {
             ..RunOptions::default()
         };
         run_campaign(0..200, options);
+        let protocol_version = Some(5);
+        run_campaign(
+            200..250,
+            RunOptions {
+                protocol_version,
+                ..options
+            },
+        );
     }
 }
 
