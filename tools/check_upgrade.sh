@@ -367,8 +367,9 @@ change_to_profile() {
     wait_until_all_vote
     fetch_path 0 v1/network | grep -q '"max_block_transfers":16000'
     run_logged "$new_program" transfer --from 0 --to 4000 --amount 1 --deadline-in-s 600 --proof profile.proof
-    run_logged "$new_program" proof statement 4000 --from-height "$(jq '.height + 1' submission.json)" \
-        --to-height "$(get_metric 0 finalized_height)" --timeout-s 120 --output statement.proof
+    # The account's range can end only at its next transfer or at a checkpoint.
+    wait_until "$new_program" proof statement 4000 --from-height "$(jq '.height + 1' submission.json)" \
+        --to-height "$(get_metric 0 finalized_height)" --output statement.proof
 }
 
 start_last_validator() {

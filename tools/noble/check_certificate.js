@@ -1,6 +1,6 @@
 // Checks the signatures of a proof's certificate with @noble/post-quantum, which shows that votes
 // are standard Falcon or ML-DSA-44 signatures. It checks neither the header nor the claims.
-// The offsets follow sections 4 to 6 of docs/proof-format.md.
+// The offsets follow sections 4 to 6 and 13 of docs/proof-format.md.
 
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
@@ -25,9 +25,10 @@ const SCHEMES = new Map([
 function checkCertificate(proof, validatorSet) {
   assert(proof.toString("latin1", 0, PREAMBLE.length) === PREAMBLE, "not a version 1 proof");
   const headerVersion = proof[PREAMBLE.length];
-  assert([1, 2].includes(headerVersion), `header version ${headerVersion} is unknown`);
+  assert([1, 2, 3].includes(headerVersion), `header version ${headerVersion} is unknown`);
   const leaderStateSize = headerVersion === 1 ? 0 : 2 + proof.readUInt16BE(VERSION_1_HEADER_END);
-  const voteOffset = VERSION_1_HEADER_END + leaderStateSize;
+  const feedRootsSize = headerVersion === 3 ? 64 : 0;
+  const voteOffset = VERSION_1_HEADER_END + leaderStateSize + feedRootsSize;
   const schemeOffset = voteOffset + VOTE_SIZE;
   const bitmapOffset = schemeOffset + 2; // The bitmap's length is below 128, so it takes one byte.
   const vote = proof.subarray(voteOffset, schemeOffset);
