@@ -8,9 +8,9 @@ use std::time::Duration;
 use saltmarsh_api::{OwnerRange, OwnersQuery, OwnersResponse, paths};
 use saltmarsh_types::{AccountId, Genesis, ParticipantId};
 use tokio::time::Instant;
-use unicode_normalization::UnicodeNormalization;
 
 use crate::confirmation::Confirmation;
+use crate::institution::{Institution, is_number, normalize_name};
 use crate::reads::MAX_BULK_RESPONSE_BYTES;
 use crate::{Client, ClientError, Request, Response};
 
@@ -22,36 +22,6 @@ const RECENT_OWNERS_LIFETIME: Duration = Duration::from_secs(10);
 pub(crate) struct RecentOwners {
     directory: OwnerDirectory,
     requested_at: Instant,
-}
-
-/// The participant that owns an account.
-#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
-pub struct Institution {
-    pub participant: ParticipantId,
-    pub name: String,
-}
-
-impl Institution {
-    /// A number means the participant with that number, even if another one has it as its name.
-    fn is_identified_by(&self, text: &str) -> bool {
-        match crate::normalize_number(text.trim()) {
-            "" => text.contains('0') && self.participant == ParticipantId(0),
-            digits if digits.bytes().all(|byte| byte.is_ascii_digit()) => {
-                digits.parse() == Ok(self.participant.0)
-            }
-            name => name == self.name || normalize_name(name) == normalize_name(&self.name),
-        }
-    }
-}
-
-fn is_number(text: &str) -> bool {
-    let digits = crate::normalize_number(text.trim());
-    digits.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-fn normalize_name(name: &str) -> String {
-    let name = String::from_iter(name.nfkc()).to_uppercase();
-    Vec::from_iter(name.split_whitespace()).join(" ")
 }
 
 /// The owners of the accounts from 0 up to some account.

@@ -1,6 +1,7 @@
 //! Signing keys in files, in PKCS#11 tokens, or behind any other [`Signer`].
 
 mod pem;
+#[cfg(feature = "pkcs11")]
 mod pkcs11;
 mod uri;
 
@@ -14,6 +15,7 @@ pub use saltmarsh_crypto::Zeroizing;
 use saltmarsh_crypto::{PublicKey, SecretKey, Signature};
 
 pub use self::pem::{format_public_key_pem, parse_public_key};
+#[cfg(feature = "pkcs11")]
 pub use self::pkcs11::Pkcs11Signer;
 pub use self::uri::Pkcs11Uri;
 use crate::{ConfigError, SubmitError};
@@ -72,7 +74,13 @@ pub fn load_signer(
     get_passphrase: impl FnOnce() -> Result<Passphrase, ConfigError>,
 ) -> Result<Arc<dyn Signer>, ConfigError> {
     Ok(match Pkcs11Uri::parse_location(location)? {
+        #[cfg(feature = "pkcs11")]
         Some(uri) => Arc::new(Pkcs11Signer::open(uri, &get_passphrase()?)?),
+        #[cfg(not(feature = "pkcs11"))]
+        Some(_) => {
+            let reason = "a PKCS#11 URI requires the feature pkcs11 of saltmarsh-client";
+            return Err(ConfigError::Key(reason.into()));
+        }
         None => Arc::new(read_key_file(location, get_passphrase)?),
     })
 }

@@ -64,6 +64,7 @@ impl Pkcs11Uri {
         Ok(Self(attributes))
     }
 
+    #[cfg_attr(not(feature = "pkcs11"), allow(dead_code))]
     pub(super) fn get_attribute(&self, name: &str) -> Option<&[u8]> {
         self.0.get(name).map(Vec::as_slice)
     }

@@ -231,6 +231,9 @@ fn signs_with_participant_authority_and_administration_keys_in_a_token() {
     }
     assert_eq!(network.get_balance(0), INITIAL_BALANCE + 7);
 
+    // No session permits a change of the validator set.
+    let token_file = network.get_path("validators/0/keys/operator.token");
+    fs::copy(token_file, network.get_path("operator.token")).unwrap();
     let previous_key = &network.generated.validator_keys[0].administration_key;
     keys::write_key_file(
         &network.get_path("previous.key"),
