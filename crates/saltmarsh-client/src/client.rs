@@ -151,9 +151,13 @@ impl Client {
                 match dispatch
                     .update(|dispatcher, now| dispatcher.select_for_read(now, |_| Some(0)))
                 {
-                    Some(_) => return,
+                    Some(_) => break,
                     None => health_check.await,
                 }
+            }
+            // A validator soon closes a connection without a session.
+            if (dispatch.pool.session_keys.as_ref()).is_some_and(|keys| keys.has_signer()) {
+                let _ = self.get_finalized_height().await;
             }
         };
         let _ = tokio::time::timeout(self.shared.options.read_timeout, wait_for_validator).await;

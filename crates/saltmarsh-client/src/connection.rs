@@ -7,8 +7,8 @@ mod stream_limit;
 
 use std::error::Error;
 use std::net::IpAddr;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::Uri;
@@ -19,6 +19,7 @@ use hyper_util::client::legacy::connect::{Connect, Connection, HttpConnector};
 use hyper_util::client::legacy::{Client, ResponseFuture};
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -37,6 +38,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A connection that is silent for this long sends a PING, which keeps a firewall's state alive.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Refused certificates cause at most one read of the system's roots in this time.
+const ROOT_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// Many stream windows, so that no single response exhausts the connection's window.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
@@ -111,8 +114,10 @@ impl Address {
 
 /// The TLS and proxy settings of all endpoints.
 pub(crate) struct ConnectionSettings {
-    /// The system's roots are loaded on first use.
-    roots: OnceLock<Arc<RootCertStore>>,
+    /// The configured roots, which replace those of the system.
+    roots: Option<Arc<RootCertStore>>,
+    /// They are loaded on first use, at this time.
+    system_roots: Mutex<Option<(Instant, Arc<RootCertStore>)>>,
     /// The source of `roots`, whose later contents replace them.
     ca_file: Option<Arc<WatchedFile>>,
     proxies: Matcher,
@@ -128,7 +133,8 @@ impl ConnectionSettings {
         let roots = ca_certificates.map(parse_roots).transpose();
         let roots = roots.map_err(|error| ConfigError::Certificates(error.to_string()))?;
         Ok(Self {
-            roots: roots.map_or_else(OnceLock::new, |roots| Arc::new(roots).into()),
+            roots: roots.map(Arc::new),
+            system_roots: Mutex::default(),
             ca_file,
             proxies: parse_proxies(|name| {
                 Some(std::env::var_os(name)?.to_string_lossy().into_owned())
@@ -140,6 +146,25 @@ impl ConnectionSettings {
     pub fn get_changed_certificates(&self) -> Option<Arc<str>> {
         let is_valid = |contents: &str| parse_roots(contents.as_bytes()).is_ok();
         self.ca_file.as_ref()?.get_changed_contents(is_valid)
+    }
+
+    /// Makes the next client read the system's roots again, because a certificate was refused.
+    pub fn discard_system_roots(&self) {
+        let mut roots = self.system_roots.lock();
+        roots.take_if(|(loaded_at, _)| loaded_at.elapsed() >= ROOT_RELOAD_INTERVAL);
+    }
+
+    fn get_system_roots(&self) -> Arc<RootCertStore> {
+        let load_roots = || {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            (Instant::now(), Arc::new(roots))
+        };
+        self.system_roots
+            .lock()
+            .get_or_insert_with(load_roots)
+            .1
+            .clone()
     }
 
     /// Each connection updates `limit`.
@@ -165,11 +190,10 @@ impl ConnectionSettings {
     }
 
     fn add_tls<C>(&self, connector: C, alpn_protocol: &[u8]) -> HttpsConnector<C> {
-        let roots = self.roots.get_or_init(|| {
-            let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            Arc::new(roots)
-        });
+        let roots = self
+            .roots
+            .clone()
+            .unwrap_or_else(|| self.get_system_roots());
         let changed_roots = self
             .get_changed_certificates()
             .and_then(|contents| parse_roots(contents.as_bytes()).ok());
@@ -177,7 +201,7 @@ impl ConnectionSettings {
         let mut config = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_root_certificates(changed_roots.map_or_else(|| roots.clone(), Arc::new))
+            .with_root_certificates(changed_roots.map_or(roots, Arc::new))
             .with_no_client_auth();
         config.alpn_protocols = vec![alpn_protocol.to_vec()];
         (connector, config).into()
@@ -250,6 +274,17 @@ pub(crate) fn is_connection_refused(error: &(dyn Error + 'static)) -> bool {
     list_causes(error)
         .filter_map(|error| error.downcast_ref::<std::io::Error>())
         .any(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+}
+
+pub(crate) fn is_certificate_refused(error: &(dyn Error + 'static)) -> bool {
+    // The `source` of an I/O error skips the error that it wraps.
+    list_causes(error).any(|error| match error.downcast_ref::<std::io::Error>() {
+        Some(error) => (error.get_ref()).is_some_and(|inner| is_certificate_refused(inner)),
+        None => matches!(
+            error.downcast_ref(),
+            Some(rustls::Error::InvalidCertificate(_))
+        ),
+    })
 }
 
 /// Returns the messages of `error` and of all its causes.

@@ -28,7 +28,7 @@ use self::session::SessionSlot;
 pub(crate) use self::verification::{AddressVerifier, SharedVerifier, VerificationError};
 use crate::connection::{
     Address, ConnectionSettings, HttpClient, RequestBody, StreamLimit, describe_error,
-    is_connection_closed, is_connection_refused,
+    is_certificate_refused, is_connection_closed, is_connection_refused,
 };
 use crate::credential_files::WatchedFile;
 use crate::message::Lane;
@@ -333,6 +333,10 @@ impl Endpoint {
                         Ok((head, round_trip)) => return Ok((head, round_trip, lease)),
                         Err(error) if is_connection_closed(&error) => {
                             (build_error(describe_error(&error)), true)
+                        }
+                        Err(error) if is_certificate_refused(&error) => {
+                            self.settings.discard_system_roots();
+                            (build_error(describe_error(&error)), false)
                         }
                         Err(error) if error.is_connect() => {
                             return Err(build_error(describe_error(&error)));

@@ -9,7 +9,7 @@ use saltmarsh_client::{AccountId, Client, ValidatorId};
 use saltmarsh_devnet::PortReservation;
 use saltmarsh_node::{AccessScope, AccessTokens, NodeConfig};
 
-use crate::support::{Network, wait_until};
+use crate::support::{Network, build_command, wait_until};
 
 /// Generates the files of a public validator, and then makes it listen on loopback.
 fn generate_tls_network() -> (Network, NodeConfig) {
@@ -102,4 +102,28 @@ fn running_validator_uses_replaced_archive_credentials() {
     wait_for_request("first");
     write_credentials("second");
     wait_for_request("second");
+}
+
+#[test]
+fn running_client_uses_replaced_system_roots() {
+    let ((mut network, _), (other_network, _)) = (generate_tls_network(), generate_tls_network());
+    network.start_validators();
+    let (config_file, roots_file) = (network.get_path("client.toml"), network.get_path("roots"));
+    let mut file = ClientFile::read(&config_file).unwrap();
+    let ca_file = file.ca_file.take().unwrap();
+    file.write(&config_file).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &roots_file, 0o600.into()).unwrap();
+    let mut command = build_command(&network.get_path(""), "balance 0 --timeout-s 60")
+        .env("SSL_CERT_FILE", &roots_file)
+        .env("SSL_CERT_DIR", network.get_path("missing"))
+        .stdout(std::process::Stdio::null())
+        .spawn()
+        .unwrap();
+    // Opening the pipe waits until the client reads its first roots.
+    let mut pipe = fs::File::create(&roots_file).unwrap();
+    fs::rename(ca_file, roots_file).unwrap();
+    let other_roots = fs::read(other_network.generated.layout.get_tls_ca_file());
+    pipe.write_all(&other_roots.unwrap()).unwrap();
+    drop(pipe);
+    assert!(command.wait().unwrap().success());
 }

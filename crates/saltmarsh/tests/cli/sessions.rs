@@ -21,7 +21,7 @@ use saltmarsh_types::testing::build_transfer;
 use tokio::time::timeout;
 
 use crate::sdk::load_participant;
-use crate::support::{INITIAL_BALANCE, Network, TIMEOUT};
+use crate::support::{INITIAL_BALANCE, Network, TIMEOUT, wait_until};
 
 impl Network {
     /// Removes the token that the generated configurations use. Each validator keeps its copy.
@@ -246,4 +246,33 @@ async fn running_clients_follow_a_key_rotation() {
     write_secret_key(&key_file, &new_key).unwrap();
     let account = reader.get_account(AccountId(0)).await.unwrap();
     assert_eq!(account.balance, INITIAL_BALANCE - 2);
+}
+
+#[test]
+fn request_renews_an_old_session_once() {
+    let network = Network::start_without_tokens(1);
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().build().unwrap();
+    let client = Client::new(network.generated.genesis.clone(), ClientOptions::default()).unwrap();
+    let key = network.generated.participant_keys[0].clone();
+    let signer = Arc::new(CountingSigner(key, 0.into()));
+    let _bank = Participant::new(client.clone(), ParticipantId(0), signer.clone());
+    let count_after_read = || {
+        runtime.block_on(client.get_account(AccountId(0))).unwrap();
+        signer.1.load(Ordering::Relaxed)
+    };
+    let advance_minutes = |minute_count: u64| {
+        runtime.block_on(async {
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(60 * minute_count)).await;
+            tokio::time::resume();
+        });
+    };
+    runtime.block_on(client.connect());
+    assert_eq!(signer.1.load(Ordering::Relaxed), 1);
+    advance_minutes(30);
+    assert!((0..20).all(|_| count_after_read() == 1));
+    advance_minutes(16);
+    wait_until(|| count_after_read() > 1);
+    assert!((0..20).all(|_| count_after_read() == 2));
 }
