@@ -14,6 +14,7 @@ use saltmarsh_types::testing::{build_batch_id, build_transfer};
 use saltmarsh_types::{Decode, Encode, ProtocolVersion, RangePage, RangeProof, RangeSubject};
 
 use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
+use crate::ranges::upgrade_to_version_5;
 use crate::sdk::load_participant;
 use crate::support::{INITIAL_BALANCE, Network, TIMEOUT, wait_until};
 use crate::version_5::start_version_5_network;
@@ -160,14 +161,7 @@ async fn statement_joins_proofs_with_earlier_versions_and_with_the_end_of_a_busy
     let network = start_network_with_rare_checkpoints(ProtocolVersion::V4);
     let bank = load_participant(&network, 0);
     let old_height = send_mixed_batch(&bank).await.cursor.height;
-    for arguments in [
-        "export validators",
-        "governance propose --protocol-version 5",
-        "governance approve proposal.json --administration-key administration/0.key",
-        "governance submit proposal.json approval-0.json",
-    ] {
-        network.run_command(arguments).assert_result(0, "");
-    }
+    upgrade_to_version_5(&network);
     let (new_height, client) = (send_mixed_batch(&bank).await.cursor.height, bank.client());
     check_statement(&network, client, StatementQuery::default()).await;
     wait_for_checkpoint(client, new_height).await;

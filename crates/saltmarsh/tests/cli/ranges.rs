@@ -152,6 +152,18 @@ fn expiry_is_proven_only_for_a_batch_that_did_not_execute() {
         .assert_result(1, "lacks its entry");
 }
 
+/// `network` has one validator.
+pub fn upgrade_to_version_5(network: &Network) {
+    for arguments in [
+        "export validators",
+        "governance propose --protocol-version 5",
+        "governance approve proposal.json --administration-key administration/0.key",
+        "governance submit proposal.json approval-0.json",
+    ] {
+        network.run_command(arguments).assert_result(0, "");
+    }
+}
+
 fn open_feed(client: &Client) -> Feed {
     client.open_feed(FeedOptions {
         participant: Some(ParticipantId(0)),
@@ -336,14 +348,7 @@ async fn feed_continues_with_proofs_after_the_upgrade_to_version_5() {
             .unwrap()
     };
     let old_height = pay();
-    for arguments in [
-        "export validators",
-        "governance propose --protocol-version 5",
-        "governance approve proposal.json --administration-key administration/0.key",
-        "governance submit proposal.json approval-0.json",
-    ] {
-        network.run_command(arguments).assert_result(0, "");
-    }
+    upgrade_to_version_5(&network);
     let new_height = pay();
     let participant = load_participant(&network, 0);
     let mut feed = open_feed(participant.client());
