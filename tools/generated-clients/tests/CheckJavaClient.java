@@ -32,7 +32,7 @@ public class CheckJavaClient {
         assertEquals(result.getDigest(), api.submitBatch(other, WAIT_MS, null).getConflictBatchResponse().getDigest());
 
         TransferJson transfer = batch.getTransfers().get(0);
-        FeedPage page = api.getFeedPage(result.getHeight() + ":0", null, transfer.getPayer(), null, null, null, null, transfer.getReference(), null);
+        FeedPage page = api.getFeedPage(result.getHeight() + ":0", null, transfer.getPayer(), null, null, null, null, null, transfer.getReference(), null);
         assertEquals(transfer.getReference(), page.getEntries().get(0).getReference());
         assertEquals(batch.getParticipant(), api.getAccount(transfer.getPayer(), null).getOwner());
         assertEquals("1255", api.getStatement(transfer.getPayer(), null, null, null, null, null, null, null).getTotalDebits());

@@ -31,6 +31,7 @@ fn build_proxied_client(url: &str, proxy_address: SocketAddr) -> HttpClient {
     let proxy_url = format!("http://BANK\\user:password@{proxy_address} ");
     let settings = ConnectionSettings {
         roots: Arc::new(RootCertStore::empty()).into(),
+        system_roots: Mutex::default(),
         ca_file: None,
         proxies: parse_proxies(|name| (name == "ALL_PROXY").then(|| proxy_url.clone())).unwrap(),
     };

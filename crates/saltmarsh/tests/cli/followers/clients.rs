@@ -158,3 +158,13 @@ fn commands_name_a_wrong_role_and_a_missing_key() {
             .assert_result(78, expected_text);
     }
 }
+
+#[test]
+fn bank_opens_a_session_at_a_follower() {
+    let testbed = Testbed::start(&[0]);
+    testbed.edit_client_file(|file| file.followers[0].token_file = None);
+    let payment = format!("transfer --from 0 --to {PAYEE} --amount 1");
+    testbed.run_command(0, &payment).assert_result(0, "SETTLED");
+    let output = testbed.run_command(0, &format!("balance {PAYEE}"));
+    output.assert_result(1, "forbidden");
+}
