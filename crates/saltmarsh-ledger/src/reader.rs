@@ -72,10 +72,11 @@ impl Deref for FinalizedState {
 impl FinalizedState {
     pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
         let value = self.balances.get_value(account);
+        let owner = self.get_owner(account)?;
         Some(AccountState {
-            owner: self.get_owner(account)?,
+            owner,
             balance: value.balance,
-            held_amount: self.state.holds.get_held_amount(account),
+            held_amount: self.state.holds.get_held_amount(owner, account),
             start: self
                 .state
                 .feeds

@@ -24,8 +24,8 @@ pub(crate) struct Executor<'a> {
     blocked_ranges: Vec<OwnedRange>,
     /// Whether [`Self::check_restrictions`] can reject a transfer of the current batch.
     has_restrictions: bool,
-    /// Whether an account that the current batch debits can have an open hold.
-    has_holds: bool,
+    /// No account that the current batch debits has a larger held amount.
+    max_held_amount: u64,
     /// The previous payer's range. An account's owner never changes.
     cached_range: Option<OwnedRange>,
 }
@@ -42,7 +42,7 @@ impl<'a> Executor<'a> {
         holds.expire_holds(timestamp_ms);
         Self {
             holds,
-            has_holds: false,
+            max_held_amount: 0,
             working_set,
             supply: parent.supply,
             parent_registry: &parent.registry,
@@ -70,8 +70,10 @@ impl<'a> Executor<'a> {
         let table = self.registry.restrictions.as_ref();
         self.has_restrictions =
             !self.blocked_ranges.is_empty() || !table.is_none_or(RestrictionTable::is_empty);
-        self.has_holds = !self.holds.is_empty()
-            && (signer == ParticipantId::AUTHORITY || self.holds.count_holds(signer) > 0);
+        self.max_held_amount = match signer {
+            ParticipantId::AUTHORITY => u64::MAX,
+            _ => self.holds.get_max_held_amount(signer),
+        };
         if !batch.has_transfer_options() {
             for ((transfer, &slots), outcome) in transfers.iter().zip(slots).zip(outcomes) {
                 if outcome.is_settled()
@@ -115,7 +117,7 @@ impl<'a> Executor<'a> {
             return Err(Outcome::Overflow);
         }
         self.holds.open_hold(cursor, signer, transfer);
-        self.has_holds = true;
+        self.max_held_amount = self.holds.get_max_held_amount(signer);
         Ok(())
     }
 
@@ -317,10 +319,16 @@ impl<'a> Executor<'a> {
     /// Returns the payer's balance without the amount of `transfer`, if that still covers its open holds.
     #[inline]
     fn compute_debited_balance(&mut self, transfer: &Transfer, slot: Slot) -> Result<u64, Outcome> {
-        let balance = self.working_set.get_balance_mut(slot);
+        let balance = *self.working_set.get_balance_mut(slot);
         (balance.checked_sub(transfer.amount))
-            .filter(|&rest| !self.has_holds || rest >= self.holds.get_held_amount(transfer.payer))
+            .filter(|&rest| rest >= self.max_held_amount || self.covers_holds(transfer.payer, rest))
             .ok_or(Outcome::InsufficientFunds)
+    }
+
+    #[inline(never)]
+    fn covers_holds(&mut self, account: AccountId, balance: u64) -> bool {
+        let owner = self.find_owner(account);
+        owner.is_ok_and(|owner| balance >= self.holds.get_held_amount(owner, account))
     }
 
     #[inline]

@@ -92,7 +92,7 @@ impl Transfer {
 /// Checks each hold among the `transfers` of one batch.
 pub(crate) fn check_holds(transfers: &[Transfer]) -> Result<(), DecodeError> {
     for (index, transfer) in transfers.iter().enumerate() {
-        if transfer.options.is_hold {
+        if !transfer.options.is_empty() && transfer.options.is_hold {
             transfer.check_hold()?;
             if index > 0 && transfers[index - 1].options.is_linked {
                 let reason = "a hold cannot be in a linked group";

@@ -225,7 +225,7 @@ impl Encode for Transfer {
 }
 
 impl Decode for Transfer {
-    #[inline]
+    #[inline(always)]
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let payer = AccountId(reader.read_count("payer", u32::MAX as usize)? as u32);
         let payee = AccountId(reader.read_count("payee", u32::MAX as usize)? as u32);

@@ -48,6 +48,19 @@ impl Chain {
         }
     }
 
+    /// Returns holds that exceed most balances, so that no debit can skip the lookup of its held amount.
+    fn sign_large_holds(&self, deadline_ms: u64) -> Vec<Batch> {
+        let network = &self.traffic.network;
+        let range = network.genesis.fields().accounts[0];
+        let sign_hold = |owner| {
+            let payer = (owner + 1) * range.account_count - 2;
+            let hold = build_hold(payer, 0, range.initial_balance, deadline_ms);
+            let id = BatchId::new(self.now_ms, rand::random());
+            network.sign_transfers(ParticipantId(owner), id, vec![hold])
+        };
+        Vec::from_iter((0..ACCOUNT_COUNT / range.account_count).map(sign_hold))
+    }
+
     /// Returns the batches that accept them. The accounts of each belong to one participant.
     fn open_holds(&mut self, deadline_ms: u64) -> Vec<Batch> {
         let (mut holds, mut acceptances) = (Vec::new(), Vec::new());
@@ -101,7 +114,11 @@ pub fn run_holds() {
     for _ in 0..BLOCK_COUNT {
         chain.open_holds(deadline_ms);
     }
+    let large_holds = chain.sign_large_holds(deadline_ms);
+    chain.append_block("one large hold of each participant", &large_holds);
+    chain.append_plain_blocks("transfers that each need a lookup");
     chain.now_ms = deadline_ms + 1;
     chain.append_block("expiry of 160,000 holds", &[]);
+    chain.append_plain_blocks("transfers after the expiry");
     chain.timings.print_summary();
 }
