@@ -1,18 +1,21 @@
 //! Selects TCP congestion control algorithms, and reports those that the process may not use.
 
 use std::sync::Once;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use mio::net::TcpStream;
 use socket2::{SockRef, Socket};
 
 use crate::config::LaneKind;
-use crate::socket::get_congestion_window;
+use crate::socket::{count_unsent_bytes, get_congestion_window};
 use crate::{TransportConfig, TransportError};
 
 /// With this many peers, a shard of a full block fits TCP's initial window.
 const MIN_CUBIC_PEER_COUNT: usize = 64;
 const INITIAL_WINDOW_PACKETS: u32 = 10;
+/// Well below the 10 s after which BBR drops its window, so that a busy connection has many attempts.
+const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(3);
 const SLOW_START_AFTER_IDLE_FILE: &str = "/proc/sys/net/ipv4/tcp_slow_start_after_idle";
 
 fn set_algorithm(socket: &Socket, name: &str) -> Result<(), TransportError> {
@@ -55,7 +58,6 @@ pub(crate) fn update_algorithm(
     peer_count: usize,
     config: &TransportConfig,
 ) {
-    static WARNING: Once = Once::new();
     if lane == LaneKind::Consensus
         && peer_count >= MIN_CUBIC_PEER_COUNT
         && config.congestion_control.is_none()
@@ -65,9 +67,51 @@ pub(crate) fn update_algorithm(
             select_consensus_algorithm(window_packets),
         )
     {
-        WARNING
-            .call_once(|| tracing::warn!(%error, "votes use a TCP algorithm that can be slower"));
+        warn_once(&error);
     }
+}
+
+/// Returns a connection to BBR's first phase at an interval, which keeps its window.
+///
+/// After that phase, BBR raises its rate by only a quarter per eight round trips, and drops its window to four
+/// packets every 10 s. Both serve a sender that fills its link, so one with unsent bytes is not restarted
+/// (`journal/cold-connections.md`).
+pub(crate) struct BbrRestarter {
+    due_at: Instant,
+}
+
+impl BbrRestarter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            due_at: now + BBR_RESTART_INTERVAL,
+        }
+    }
+
+    /// Returns whether it restarted BBR on `stream`.
+    pub fn restart_if_due(&mut self, stream: &TcpStream, now: Instant) -> bool {
+        if now < self.due_at || count_unsent_bytes(stream) != Some(0) {
+            return false;
+        }
+        *self = Self::new(now);
+        let socket = SockRef::from(stream);
+        // The kernel ignores the selection of the current algorithm.
+        let restart_algorithm =
+            || set_algorithm(&socket, "reno").and(set_algorithm(&socket, "bbr"));
+        uses_bbr(&socket) && restart_algorithm().inspect_err(warn_once).is_ok()
+    }
+}
+
+fn uses_bbr(socket: &Socket) -> bool {
+    #[cfg(target_os = "linux")]
+    let name = socket.tcp_congestion().unwrap_or_default();
+    #[cfg(not(target_os = "linux"))]
+    let (name, _) = (Vec::new(), socket);
+    name.split(|&byte| byte == 0).next() == Some(b"bbr")
+}
+
+fn warn_once(error: &TransportError) {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| tracing::warn!(%error, "votes use a TCP algorithm that can be slower"));
 }
 
 /// Makes the connections of `listener` keep their congestion window while they are idle. Unless the
@@ -84,6 +128,30 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn bbr_is_restarted_at_its_interval_unless_bytes_are_unsent() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        let stream = mio::net::TcpStream::from_std(stream);
+        let (socket, start) = (SockRef::from(&stream), Instant::now());
+        let mut restarter = BbrRestarter::new(start);
+        let mut restart_at =
+            |time_s| restarter.restart_if_due(&stream, start + Duration::from_secs(time_s));
+        set_algorithm(&socket, "reno").unwrap();
+        assert!(!restart_at(3) && !uses_bbr(&socket));
+
+        // The process may lack the permission for BBR.
+        let has_bbr = set_algorithm(&socket, "bbr").is_ok();
+        assert_eq!(
+            [5, 6, 8, 9].map(&mut restart_at),
+            [false, has_bbr, false, has_bbr]
+        );
+        assert_eq!(uses_bbr(&socket), has_bbr);
+        while socket.send(&[0; 1 << 16]).is_ok() {}
+        assert!(!restart_at(12));
+    }
 
     #[test]
     fn accepted_connection_keeps_its_window_or_the_error_names_the_setting() {

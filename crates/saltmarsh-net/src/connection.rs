@@ -12,6 +12,7 @@ use saltmarsh_types::TokenBucket;
 
 use crate::LaneConfig;
 use crate::backlog::Backlog;
+use crate::congestion::BbrRestarter;
 use crate::frame::{Frame, FrameDecoder, MessageArena};
 use crate::key_list::KeyStatus;
 use crate::lane::ProbeState;
@@ -91,6 +92,7 @@ pub(crate) struct Connection {
     /// The last attempt to read was over a rate limit.
     pub is_throttled: bool,
     pub receive_buffer: ReceiveBuffer,
+    pub bbr_restarter: BbrRestarter,
     pub last_sent_at: Instant,
     /// When a frame other than a control frame was last sent or received.
     pub last_message_at: Instant,
@@ -127,6 +129,7 @@ impl Connection {
             is_readable: true,
             is_read_closed: false,
             is_throttled: false,
+            bbr_restarter: BbrRestarter::new(now),
             last_sent_at: now,
             last_message_at: now,
             silence: Duration::ZERO,

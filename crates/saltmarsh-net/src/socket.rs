@@ -13,8 +13,8 @@ use crate::statistics::LaneCounters;
 use crate::{TransportConfig, TransportError};
 
 pub(crate) use platform::{
-    count_unacknowledged_bytes, count_unread_bytes, get_congestion_window, get_minimum_round_trip,
-    get_smoothed_round_trip, set_lane_options, set_retransmission_limits,
+    count_unacknowledged_bytes, count_unread_bytes, count_unsent_bytes, get_congestion_window,
+    get_minimum_round_trip, get_smoothed_round_trip, set_lane_options, set_retransmission_limits,
 };
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -188,9 +188,10 @@ mod platform {
     const TCP_RTO_MIN_US: c_int = 45;
     const MIN_RETRANSMISSION_MARGIN_US: c_int = 50_000;
     const MAX_RETRANSMISSION_INTERVAL_MS: c_int = 1000;
-    /// Indexes of `tcpi_rtt`, `tcpi_snd_cwnd` and `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
+    /// Indexes of `tcpi_rtt`, `tcpi_snd_cwnd`, `tcpi_notsent_bytes` and `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
     const SMOOTHED_RTT_WORD_INDEX: usize = 17;
     const CONGESTION_WINDOW_WORD_INDEX: usize = 20;
+    const UNSENT_BYTES_WORD_INDEX: usize = 36;
     const MIN_RTT_WORD_INDEX: usize = 37;
 
     /// Sets an option that only improves performance, so a kernel that lacks it is not an error.
@@ -288,6 +289,11 @@ mod platform {
         read_tcp_info(stream, CONGESTION_WINDOW_WORD_INDEX)
     }
 
+    /// Returns the bytes in the send buffer that have not been transmitted.
+    pub fn count_unsent_bytes(stream: &TcpStream) -> Option<u32> {
+        read_tcp_info(stream, UNSENT_BYTES_WORD_INDEX)
+    }
+
     /// Returns the bytes in the send buffer, whether or not they were transmitted.
     pub fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {
         read_buffer_length(stream, libc::TIOCOUTQ)
@@ -343,6 +349,10 @@ mod platform {
 
     pub fn count_unread_bytes(_: &TcpStream) -> usize {
         0
+    }
+
+    pub fn count_unsent_bytes(_: &TcpStream) -> Option<u32> {
+        None
     }
 
     pub fn get_congestion_window(_: &TcpStream) -> Option<u32> {

@@ -330,6 +330,10 @@ impl Lane {
             connection
                 .receive_buffer
                 .expire_size(&connection.session.stream, now);
+            if self.kind != LaneKind::Sync && config.congestion_control.is_none() {
+                let stream = &connection.session.stream;
+                connection.bbr_restarter.restart_if_due(stream, now);
+            }
             if !connection.is_readable {
                 connection.silence += elapsed;
             }
