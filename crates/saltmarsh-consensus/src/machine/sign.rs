@@ -45,6 +45,14 @@ impl Consensus {
     }
 
     pub(super) fn broadcast_vote(&mut self, vote: Vote, shard: Option<Shard>) {
+        if let Some(shard) = &shard {
+            let lowest_view = View(self.view().0.saturating_sub(self.layout.lookahead()));
+            self.subscriptions
+                .advance_warm_up(shard.data.len(), |peer| {
+                    let status = self.peers.get_status(peer);
+                    status.is_some_and(|status| status.can_lead && status.view >= lowest_view)
+                });
+        }
         let message = self.sign_vote(vote, shard);
         let own_index = self.config.own_index;
         let mut peers = self
