@@ -27,7 +27,7 @@ impl Parameters {
                 max_block_bytes: MAX_PAYLOAD_BYTES as u64,
                 max_payload_bytes_per_s: 100_000_000,
                 max_block_transfers: match version.rules().has_large_blocks {
-                    true => 16_000,
+                    true => 32_000,
                     false => self.max_block_transfers,
                 },
                 ..self

@@ -47,7 +47,7 @@ fn explicit_parameters_override_the_profile() {
         block_interval_ms: 50,
         max_block_bytes: 12 << 20,
         max_payload_bytes_per_s: 100_000_000,
-        max_block_transfers: 16_000,
+        max_block_transfers: 32_000,
         ..Parameters::for_new_network()
     };
     let workspace = &Network::run_ceremony(1, parameters).workspace;

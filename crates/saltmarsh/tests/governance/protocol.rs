@@ -180,7 +180,7 @@ fn refuses_parameters_that_cannot_apply() {
     for change in [
         "block_interval_ms from 400 to 50",
         "max_block_bytes from 4194304 to 12582912",
-        "max_block_transfers from 4000 to 16000",
+        "max_block_transfers from 4000 to 32000",
     ] {
         assert!(review.contains(change), "{review}");
     }
