@@ -122,18 +122,15 @@ written but could not be decoded, because nothing marked that the limit follows.
 
 ## What remains
 
-- Holds. Flag 32 and the outcomes 20 to 22 are reserved for holds. Until then, an
-  account with `acceptance_required` receives nothing from other participants.
-- [Entries](feed-entries.md) for holds: `derive_entries` must give `held` and `hold_rejected` two entries without an account, and a resolution those of its
-  transfer. The stored values then need the owners of such accounts, and the verifiers a rule for an expired hold.
-- The SDK's `get_statement`, its confirmation of an expired batch and the outbox's check of the reference log still ask f + 1 validators. Range proofs and
-  heads can replace that. The Python SDK has proven feeds, but no `get_range_proof`.
-- The simulator checks both roots only by executing and replaying blocks.
+Every planned rule is built, [holds](holds.md) included. None of these gaps needs a change of format.
+
 - A feed has no index, so a gap in an old one is searched block by block.
-- Payment files and CSV statements have no columns for the options.
-- The benchmark's model knows the options, but its traffic has none.
-- The censorship scenarios never use version 5. Neither the service rule nor the throughput of a large
-  network was measured with a raised limit.
+- The proof of an expired hold has all of its participant's receipts up to the deadline. Its size grows with that traffic, and it reveals them.
+- Plain transfers lose about 10% while their owner has one hold that exceeds most of its balances.
+- Payment files and CSV statements have no columns for the options. A statement's row of an accepted hold names the payee's owner as its signer.
+- The simulator checks both roots only by executing and replaying blocks.
+- The benchmark's traffic has holds that expire, but no resolution and no other option. Its batches follow from the seed, and a resolution needs a cursor.
+- The censorship tests use version 3. Neither the service rule nor the throughput of a large network was measured with a raised limit.
 - The decoders accept 32,000 receipt claims for a block of any version. No valid block before version 5 has more than 4,000.
 
 ## A wrong guess
