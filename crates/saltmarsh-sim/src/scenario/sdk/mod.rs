@@ -58,6 +58,8 @@ pub struct SdkSummary {
     pub request_count: usize,
     /// Those of them that a validator declined.
     pub refusal_count: usize,
+    /// Of the time from a batch's submission to its first refusal.
+    pub refusal_p99: Duration,
     /// The batches that took more than a second.
     pub slow_batch_count: usize,
     /// These two count from the onset.
@@ -77,9 +79,10 @@ impl fmt::Display for SdkSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "SDK: {:.2} requests per batch, {} refused; {:.2}% of the batches above 1 s; since the onset {} handshakes, {} changes of primary, {} faulty answers",
+            "SDK: {:.2} requests per batch, {} refused, p99 after {} ms; {:.2}% of the batches above 1 s; since the onset {} handshakes, {} changes of primary, {} faulty answers",
             self.get_requests_per_batch(),
             self.refusal_count,
+            self.refusal_p99.as_millis(),
             100.0 * self.slow_batch_count as f64 / self.batch_count.max(1) as f64,
             self.handshake_count,
             self.primary_change_count,
@@ -122,6 +125,7 @@ pub(super) struct SdkClients {
     event_count: usize,
     deadlines: BTreeSet<(Duration, ClientIndex)>,
     acknowledged_keys: Vec<BatchKey>,
+    first_refusal_delays: BTreeMap<BatchKey, Duration>,
     summary: SdkSummary,
 }
 
@@ -170,12 +174,19 @@ impl SdkClients {
             events: BTreeMap::new(),
             event_count: 0,
             acknowledged_keys: Vec::new(),
+            first_refusal_delays: BTreeMap::new(),
             summary: SdkSummary::default(),
         })
     }
 
     pub fn get_summary(&self) -> SdkSummary {
+        let mut delays = Vec::from_iter(self.first_refusal_delays.values().copied());
+        delays.sort_unstable();
         SdkSummary {
+            refusal_p99: delays
+                .get(delays.len() * 99 / 100)
+                .copied()
+                .unwrap_or_default(),
             fault_action_count: self.servers.fault_action_count,
             ..self.summary
         }
@@ -288,8 +299,13 @@ impl SdkClients {
             }
             Response::Body(id, answer) => {
                 client.dispatcher.handle_answer(now, id, answer);
-                self.summary.refusal_count +=
-                    usize::from(matches!(answer, Answer::Declined { .. }));
+                if let Answer::Declined { .. } = answer
+                    && let Some((batch, submitted_at)) = client.batches.get(&id.submission)
+                {
+                    self.summary.refusal_count += 1;
+                    let delay = self.first_refusal_delays.entry(batch.key());
+                    delay.or_insert(now - *submitted_at);
+                }
                 if let Answer::Executed { .. } = answer
                     && let Some((batch, submitted_at)) = client.batches.remove(&id.submission)
                 {
