@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use saltmarsh_types::{Height, RateLimit, TokenBucket, ValidatorId};
 
 use self::failover::Evidence;
+use crate::moves::MoveBudget;
 use crate::queue::IngressQueue;
 use crate::retries::RetryQueue;
 use crate::submission::{Position, Submission};
@@ -50,6 +51,7 @@ pub struct Dispatcher {
     awaiting_primary: BTreeSet<SubmissionId>,
     scheduled: BTreeSet<(Time, SubmissionId)>,
     retries: RetryQueue,
+    moves: MoveBudget,
     queues: BTreeMap<ValidatorId, IngressQueue>,
     evidence: Evidence,
     copy_limiter: TokenBucket,
@@ -75,6 +77,7 @@ impl Dispatcher {
             awaiting_primary: BTreeSet::new(),
             scheduled: BTreeSet::new(),
             retries: RetryQueue::new(),
+            moves: MoveBudget::new(),
             queues: BTreeMap::new(),
             evidence: Evidence::new(),
             copy_limiter: TokenBucket::new(COPY_LIMIT),
@@ -252,6 +255,9 @@ impl Dispatcher {
         if std::mem::take(&mut attempt.is_retry) {
             self.retries.record_acceptance();
         }
+        if attempt.earns_moves {
+            self.moves.earn_tokens(self.submissions.len());
+        }
         let Position::Queued(validator, _) = position else {
             return;
         };
@@ -298,6 +304,7 @@ impl Dispatcher {
             Answer::Declined { retry_delay } => {
                 self.validators
                     .record_decline(id.validator, now + retry_delay);
+                self.moves.record_decline(now);
                 if is_retry && self.validators.has_unused_replacements(now) {
                     // The members may all lie.
                     self.validators.replace_backups(now);

@@ -12,7 +12,8 @@
 //!   test other validators, and new batches prefer a backup. Hedges are limited per client, whatever its backlog.
 //! - **C5 Failover.** Pending batches leave a validator only if it fails, if it is silent while
 //!   another one answers, or if they are late and *overtaken* by newer ones. A primary is also replaced
-//!   if other validators deliver two of its batches in a row.
+//!   if other validators deliver two of its batches in a row. Late batches move as fast as others
+//!   accept them, or after a decline as fast as others deliver timely ones.
 //! - **C6 Local delay.** The client's own scheduling delay extends all timeouts, so a client that lacks
 //!   CPU time does not answer it with more requests and connections.
 //! - **C7 Pacing.** Batches that became late during an outage of the whole network are sent at the rate
@@ -26,6 +27,7 @@ mod budget;
 mod detector;
 mod dispatcher;
 mod interface;
+mod moves;
 mod queue;
 mod retries;
 mod submission;

@@ -19,6 +19,8 @@ pub(crate) struct IngressQueue {
     silent_from: Time,
     /// When it last delivered a batch that only it had, unless that overtook its oldest one.
     pub delivered_at: Option<Time>,
+    /// The same in any order.
+    pub served_at: Option<Time>,
 }
 
 impl IngressQueue {

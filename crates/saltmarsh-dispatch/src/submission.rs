@@ -21,6 +21,8 @@ pub(crate) struct Attempt {
     pub is_accepted: bool,
     /// Whether the retry budget has paid for it.
     pub is_retry: bool,
+    /// Whether its acceptance earns further moves (C5).
+    pub earns_moves: bool,
     pub excluded_until: Time,
 }
 
@@ -113,6 +115,7 @@ impl Submission {
             is_open: true,
             is_accepted: false,
             is_retry: false,
+            earns_moves: false,
             excluded_until: Time::ZERO,
         });
     }

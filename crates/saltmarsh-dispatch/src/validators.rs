@@ -10,6 +10,7 @@ use rand::Rng;
 use saltmarsh_types::{RateLimit, TokenBucket, ValidatorId};
 
 use crate::budget::ConnectionBudget;
+use crate::moves::DECLINE_LIFETIME;
 use crate::{Failure, Time};
 
 /// The longest round trip of a near validator, and the least gain for which the primary changes.
@@ -295,6 +296,13 @@ impl ValidatorTable {
     pub fn has_capacity(&self, now: Time, validator: ValidatorId) -> bool {
         let entry = self.entries.get(&validator);
         entry.is_some_and(|entry| entry.is_available(now) && entry.full_until <= now)
+    }
+
+    /// Whether the delay of the last decline of `validator` ended less than [`DECLINE_LIFETIME`] ago.
+    pub fn has_declined_recently(&self, now: Time, validator: ValidatorId) -> bool {
+        self.entries.get(&validator).is_some_and(|entry| {
+            !entry.full_until.is_zero() && now < entry.full_until + DECLINE_LIFETIME
+        })
     }
 
     pub fn end_check(&mut self, validator: ValidatorId) {

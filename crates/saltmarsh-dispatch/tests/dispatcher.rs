@@ -493,6 +493,47 @@ fn batches_in_the_moving_queue_of_a_validator_are_not_sent_again() {
     assert_eq!(fixture.batch_request_count, 200 + 11);
 }
 
+/// The primary has a queue of 8 s. The others' queues are shorter, so their batches overtake it.
+#[test]
+fn accepted_batches_stay_in_a_long_queue_while_all_validators_are_overloaded() {
+    let mut fixture = Fixture::start(0);
+    let validators = || (0..VALIDATOR_COUNT).map(ValidatorId);
+    fixture.faults = validators().map(|id| (id, Fault::Queue(20))).collect();
+    fixture.queue_ends_ms = validators()
+        .map(|id| (id, fixture.time_ms + 1000))
+        .collect();
+    let primary = fixture.get_primary();
+    fixture.queue_ends_ms.remove(&primary);
+    fixture.submit_batches(400, 1);
+    let accepted_ids = Vec::from_iter(fixture.start_times_ms.keys().copied());
+    for fault in [Fault::Decline, Fault::Queue(20)].repeat(10) {
+        fixture.faults = validators().map(|id| (id, fault)).collect();
+        for end_ms in fixture.queue_ends_ms.values_mut() {
+            *end_ms = (fixture.time_ms + 1400).max(*end_ms);
+        }
+        fixture.submit_batches(8, 50);
+    }
+    fixture.drain_batches();
+    let is_repeated = |id: &&SubmissionId| fixture.send_times_ms[id].len() > 1;
+    // The copies of C1, and the hedges.
+    let repeated_count = accepted_ids.iter().filter(is_repeated).count();
+    assert!(repeated_count <= 9 + 16, "{repeated_count}");
+}
+
+#[test]
+fn backlog_leaves_a_primary_that_drops_it_and_then_declines() {
+    for seed in 0..SEED_COUNT {
+        let mut fixture = Fixture::start(seed);
+        let primary = fixture.get_primary();
+        fixture.faults.insert(primary, Fault::Drop);
+        fixture.submit_batches(300, 1);
+        fixture.faults.insert(primary, Fault::Decline);
+        fixture.submit_batches(1, 1);
+        let latency_ms = fixture.drain_batches();
+        assert!(latency_ms <= MAX_LATENCY_MS, "seed {seed}: {latency_ms}");
+    }
+}
+
 #[test]
 fn slowness_of_all_validators_does_not_refill_the_connection_budget() {
     // Unequal queues let batches overtake each other, which is evidence against every primary.

@@ -64,6 +64,14 @@ struct Deadlines {
     move_at: Option<Time>,
 }
 
+/// Returns from when the validator of `queue` drops its oldest batch, because it has delivered nothing since.
+fn get_drop_time(queue: &IngressQueue) -> Time {
+    let oldest_time = queue
+        .get_oldest_time()
+        .filter(|&time| queue.served_at <= Some(time));
+    oldest_time.map_or(Time::MAX, |time| time + MAX_QUEUE_TIME)
+}
+
 impl Dispatcher {
     fn get_suspicion_time(&self, now: Time) -> Time {
         let limiter = &self.evidence.suspicion_limiter;
@@ -100,6 +108,8 @@ impl Dispatcher {
             .get_silence_start()
             .map(|time| time + self.get_acceptance_timeout(validator));
         let overtaken_at = evidence.detector.get_overtaking_time(oldest_time);
+        let permitted_at = self.moves.get_token_time(now, get_drop_time(queue));
+        let overtaken_at = overtaken_at.map(|time| time.max(permitted_at));
         let refill_at = evidence.hedge_limiter.get_refill_time(1, now);
         let overdue_at = silent_at.map_or(stopped_at, |time| time.min(stopped_at));
         Some(Deadlines {
@@ -132,11 +142,24 @@ impl Dispatcher {
     }
 
     pub(super) fn has_late_batch(&self, now: Time) -> bool {
-        let mut times = self
-            .queues
-            .values()
-            .filter_map(IngressQueue::get_oldest_time);
-        times.any(|time| time + self.get_finality_timeout() <= now)
+        self.queues.values().any(|queue| self.is_late(now, queue))
+    }
+
+    fn is_late(&self, now: Time, queue: &IngressQueue) -> bool {
+        let oldest_time = queue.get_oldest_time();
+        oldest_time.is_some_and(|time| time + self.get_finality_timeout() <= now)
+    }
+
+    /// Whether `validator` has neither a late batch, nor declined one recently.
+    fn has_room(&self, now: Time, validator: ValidatorId) -> bool {
+        let queue = self.queues.get(&validator);
+        !self.validators.has_declined_recently(now, validator)
+            && !queue.is_some_and(|queue| self.is_late(now, queue))
+    }
+
+    /// Whether a batch that another validator has accepted may be sent to `validator` too.
+    fn accepts_late_batches(&self, now: Time, validator: ValidatorId) -> bool {
+        !self.moves.is_overloaded(now) || self.has_room(now, validator)
     }
 
     /// Whether the primary has batches, and none of them is late.
@@ -230,6 +253,7 @@ impl Dispatcher {
             submission.find_attempt(validator).is_none()
                 && self.is_healthy(now, validator)
                 && self.validators.has_capacity(now, validator)
+                && self.accepts_late_batches(now, validator)
         };
         self.list_backups(now).find(is_usable)
     }
@@ -237,6 +261,8 @@ impl Dispatcher {
     /// C5. The batch goes to a backup, because a new primary has proven nothing yet.
     fn move_oldest_batch(&mut self, now: Time, validator: ValidatorId) {
         let &(_, id) = self.queues[&validator].batches.first().expect("it is late");
+        let earns_moves =
+            !self.moves.is_overloaded(now) || get_drop_time(&self.queues[&validator]) <= now;
         if self.evidence.proven_backup == Some(validator) {
             self.evidence.proven_backup = None;
         }
@@ -248,13 +274,18 @@ impl Dispatcher {
         if now < next_attempt_at {
             return self.set_position(id, Position::Scheduled(next_attempt_at));
         }
+        let is_eligible = |other| other != validator && !self.moves.is_overloaded(now);
         let target = self
             .select_backup(now, submission)
-            .or_else(|| self.select_validator(now, submission, |other| other != validator));
-        match target {
-            Some(target) => self.assign_submission(now, id, target),
-            None => self.evidence.next_move_at = now + SELECTION_INTERVAL,
-        }
+            .or_else(|| self.select_validator(now, submission, is_eligible));
+        let Some(target) = target else {
+            self.evidence.next_move_at = now + SELECTION_INTERVAL;
+            return;
+        };
+        self.moves.consume_token(now);
+        self.assign_submission(now, id, target);
+        let attempt = self.get_submission(id).attempts.last_mut();
+        attempt.expect("an attempt has started").earns_moves = earns_moves;
     }
 
     /// C4. Sends the newest late batches of `validator` to others, because their execution
@@ -287,7 +318,7 @@ impl Dispatcher {
         self.evidence.hedge_limiter.consume_tokens(1, now);
         let members = self.list_members(now);
         let mut targets = members.clone();
-        targets.retain(|&other| other != validator);
+        targets.retain(|&other| other != validator && self.accepts_late_batches(now, other));
         if since.is_some() {
             targets.reverse();
         }
@@ -302,8 +333,11 @@ impl Dispatcher {
                 .iter()
                 .position(|&other| submission.find_attempt(other).is_none());
             let target = index.map(|index| targets.remove(index));
-            let is_member =
-                |other| other != validator && (members.len() < 2 || members.contains(&other));
+            let is_member = |other| {
+                other != validator
+                    && (members.len() < 2 || members.contains(&other))
+                    && self.accepts_late_batches(now, other)
+            };
             let Some(target) = target.or_else(|| self.select_validator(now, submission, is_member))
             else {
                 return;
@@ -335,6 +369,7 @@ impl Dispatcher {
             queue.record_answer(now);
             if is_new && is_exclusive {
                 let is_in_order = Some(submission.overtaking_bound) < queue.get_oldest_time();
+                queue.served_at = Some(now);
                 queue.delivered_at = is_in_order.then_some(now);
             }
         }
@@ -344,14 +379,22 @@ impl Dispatcher {
             let bound = submission.overtaking_bound.saturating_sub(lateness);
             self.evidence.detector.record_execution(now, bound);
         }
-        if is_hedged {
+        let backup = last_attempt.id.validator;
+        // A moved batch was the oldest of its queue, so its first validator may have delivered it.
+        if lateness.is_zero()
+            && (is_exclusive || is_hedged)
+            && self.has_room(now, backup)
+            && self.has_late_batch(now)
+        {
+            self.moves.earn_tokens(self.submissions.len());
+        }
+        if is_hedged && (lateness.is_zero() || !self.moves.is_overloaded(now)) {
             self.evidence.hedging_since = None;
         }
         // With several hedges, any of them may have delivered it.
         let is_proof = submission.hedge_count == 1
             || (is_hedged && self.evidence.proven_backup.is_none())
             || (is_new && is_exclusive && self.get_primary() != Some(id.validator));
-        let backup = last_attempt.id.validator;
         if is_proof
             && lateness.is_zero()
             && self.evidence.proven_backup.replace(backup) != Some(backup)

@@ -230,8 +230,13 @@ impl Dispatcher {
     /// Schedules all batches that rely on `validator` for another one. Their requests stay open.
     pub(super) fn release_queue(&mut self, validator: ValidatorId, now: Time) {
         for (_, id) in self.queues.remove(&validator).unwrap_or_default().batches {
-            self.get_submission(id).position = Position::Scheduled(now);
-            self.scheduled.insert((now, id));
+            self.get_submission(id).position = Position::Detached;
+            // In an overload, the next validator would decline most of a whole queue.
+            let position = match self.moves.is_overloaded(now) {
+                true => Position::Declined(self.submissions[&id].get_next_attempt_time().max(now)),
+                false => Position::Scheduled(now),
+            };
+            self.set_position(id, position);
         }
     }
 
