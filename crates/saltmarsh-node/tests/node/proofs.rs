@@ -199,4 +199,8 @@ async fn damaged_snapshot_does_not_make_a_new_account_absent() {
         response.text().await.unwrap().contains("has no snapshot")
     })
     .await;
+    // The certified checkpoint reaches this height, although the remaining snapshot does not.
+    let request = endpoint.build_get(paths::PAST_BALANCE_PROOF, &[&0, &height]);
+    let body = request.send().await.unwrap().text().await.unwrap();
+    assert!(body.contains("history_unavailable"), "{body}");
 }

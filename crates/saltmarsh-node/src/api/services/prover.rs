@@ -270,7 +270,7 @@ impl<'a> Prover<'a> {
 
     /// Snapshots are written in order, so one that precedes a stored one does not appear later. For
     /// the latest certified checkpoint, a repeated request can still succeed with the next one.
-    fn build_missing_snapshot_error(&self) -> ApiError {
+    pub fn build_missing_snapshot_error(&self) -> ApiError {
         let checkpoint_height = self.certified.checkpoint_height;
         let latest_header = match self.reader.get_header(self.reader.height()) {
             Ok(header) => header,

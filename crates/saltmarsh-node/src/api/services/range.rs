@@ -276,10 +276,12 @@ impl<'a> RangeProver<'a> {
         let covers_end = |height: Height| Cursor::from_height(height.next()) >= end;
         if covers_end(self.certified.checkpoint_height) {
             let inclusion = self.prover.read_account_path(account)?;
-            if inclusion.record.extension.is_some()
-                && covers_end(inclusion.summary.checkpoint_height)
-            {
+            let snapshot_height = inclusion.summary.checkpoint_height;
+            if inclusion.record.extension.is_some() && covers_end(snapshot_height) {
                 return self.prover.add_balance(&inclusion);
+            }
+            if snapshot_height < self.certified.checkpoint_height {
+                return Err(self.prover.build_missing_snapshot_error());
             }
         }
         let message = format!(
