@@ -13,9 +13,9 @@ TIMEOUT_S = 120
 
 
 @contextmanager
-def run_devnet(directory):
+def run_devnet(directory, *extra_options):
     program = os.environ.get("SALTMARSH_PROGRAM", "saltmarsh")
-    options = ["--block-interval-ms=50", "--checkpoint-interval-blocks=16"]
+    options = ["--block-interval-ms=50", "--checkpoint-interval-blocks=16", *extra_options]
     with subprocess.Popen(
         [program, "devnet", "--output-directory", directory, *options]
     ) as process:

@@ -99,11 +99,13 @@ def test_status_and_freeze(payer, network):
         payer.set_account_status(5, "frozen")
 
 
-def test_an_earlier_protocol_version_refuses_options(bank):
-    with pytest.raises(RefusedError, match="protocol_version 5"):
-        bank.send_transfer(Transfer(0, 250, 1, deadline_ms=2**60))
-    with pytest.raises(ValueError, match="message_digest"):
-        bank.send_transfer(Transfer(0, 250, 1, message_digest="abc"))
+def test_an_earlier_protocol_version_refuses_options(tmp_path):
+    with run_devnet(tmp_path / "devnet", "--protocol-version=4") as directory:
+        bank = Participant(directory / "client.toml")
+        with pytest.raises(RefusedError, match="protocol_version 5"):
+            bank.send_transfer(Transfer(0, 250, 1, deadline_ms=2**60))
+        with pytest.raises(ValueError, match="message_digest"):
+            bank.send_transfer(Transfer(0, 250, 1, message_digest="abc"))
 
 
 def test_holds_are_accepted_rejected_or_expire(payer, network, tmp_path):

@@ -12,7 +12,7 @@ use saltmarsh_devnet::{
     distribute_operator_token, generate_follower, generate_network,
 };
 use saltmarsh_node::NodeConfig;
-use saltmarsh_types::{Genesis, ParticipantId, Profile};
+use saltmarsh_types::{Genesis, ParticipantId, Profile, ProtocolVersion};
 
 use crate::local_network::{listen_for_shutdown, start_cluster};
 use crate::output::print_field;
@@ -52,11 +52,17 @@ pub struct Arguments {
     /// Blocks between the checkpoints at which balances can be proven [default: 1024]
     #[arg(long, value_name = "COUNT")]
     checkpoint_interval_blocks: Option<u64>,
+    /// The protocol version of the genesis, for example to rehearse an upgrade [default: the latest]
+    #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u16).range(2..=ProtocolVersion::LATEST.0.into()))]
+    protocol_version: Option<u16>,
 }
 
 impl Arguments {
     fn build_spec(&self) -> NetworkSpec {
         let mut spec = NetworkSpec::new(&self.output_directory, self.validators.unwrap_or(4));
+        spec.protocol_version = self
+            .protocol_version
+            .map_or(spec.protocol_version, ProtocolVersion);
         spec.participant_count = self.participants.unwrap_or(spec.participant_count);
         spec.account_count = self.accounts.unwrap_or(spec.account_count);
         spec.parameters = spec
@@ -92,6 +98,11 @@ impl Arguments {
                 fields.participants.len() as u64,
             ),
             ("accounts", self.accounts.map(u64::from), account_count),
+            (
+                "protocol-version",
+                self.protocol_version.map(u64::from),
+                fields.protocol_version.0.into(),
+            ),
             (
                 "block-interval-ms",
                 self.block_interval_ms,
