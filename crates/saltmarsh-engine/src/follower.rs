@@ -9,6 +9,11 @@ use saltmarsh_types::ValidatorId;
 use crate::sync::{SyncConfig, Synchronizer};
 use crate::{Archiver, ArchiverConfig, Chain, ChainConfig, EngineError, Now};
 
+/// A follower that is further behind two sources uses catch-up, which downloads from all at once.
+const MAX_SUBSCRIBED_LAG_BLOCKS: u64 = 48;
+/// No vote waits for a follower's import, and a large one shares its flush among more blocks.
+const MAX_IMPORT_BYTES: usize = 16 << 20;
+
 pub struct FollowerComponents {
     pub chain: Chain,
     pub synchronizer: Synchronizer,
@@ -34,6 +39,9 @@ impl FollowerComponents {
         // Catch-up ends the subscription, so it waits until that has had the time to reach its rate.
         let sync_config = SyncConfig {
             lag_timeout: sync_config.stall_timeout,
+            max_lag_blocks: MAX_SUBSCRIBED_LAG_BLOCKS,
+            max_pipeline_blocks: MAX_SUBSCRIBED_LAG_BLOCKS,
+            max_import_bytes: MAX_IMPORT_BYTES,
             ..sync_config
         };
         let flush_phase = ValidatorId(sync_seed as u32);

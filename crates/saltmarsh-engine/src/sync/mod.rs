@@ -361,7 +361,8 @@ impl Synchronizer {
         step.claims = list_heights().collect();
         step.max_claimed_epoch = list_epochs().map(|claim| claim.1).max().unwrap_or_default();
         if self.subscription.is_some() {
-            // Any number of sources may be faulty, so no claim is credible.
+            // Any number of sources may be faulty. Two claims only start a parallel download.
+            step.credible_height = find_credible_claim(step.claims.values().copied(), 1);
             step.max_faulty = positions.len().saturating_sub(1);
         } else {
             step.credible_height =

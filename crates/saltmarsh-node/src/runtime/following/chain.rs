@@ -33,10 +33,11 @@ pub(super) fn run_chain_loop(
     // The first height that each source claimed. A follower with a new disk serves nothing below all of them.
     let mut first_claims = BTreeMap::<ValidatorId, Height>::new();
     while !node.is_stopping() {
+        let source_count = node.services.get_peer_positions().len();
         for event in events.drain(..) {
             handle_event(&mut chain, &mut lane, &mut first_claims, event);
         }
-        let mut has_changed = false;
+        let mut has_changed = node.services.get_peer_positions().len() != source_count;
         for command in commands.try_iter().take(MAX_QUEUED_COMMANDS) {
             command(&mut chain, read_clocks())?;
             has_changed = true;

@@ -50,6 +50,8 @@ fn build_sync_config(config: &NodeConfig) -> SyncConfig {
             upload_bytes_per_second: rate,
             max_spare_bytes_per_second: fixed_rate.map_or(MAX_SPARE_BYTES_PER_SECOND, |_| 0),
             shared_bytes_per_second: rate,
+            // A follower that is behind may use the whole rate, as a subscriber does.
+            min_credit_bytes: 1 << 60,
             ..defaults.server
         },
         ..defaults
