@@ -1,6 +1,6 @@
 //! A follower's subscription to the new blocks of one source at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,6 +88,7 @@ impl ReceivedBlocks {
 struct Stream {
     source: ValidatorId,
     id: u64,
+    opened_at: Duration,
     /// The height at which the next message must start, at the latest.
     next_height: Height,
     /// The `next_height` and the time of the latest `Subscribe`.
@@ -125,8 +126,8 @@ impl Stream {
 #[derive(Default)]
 pub(in crate::sync) struct Subscription {
     stream: Option<Stream>,
-    /// The source and the ID of the latest stream.
-    latest_source: Option<ValidatorId>,
+    /// The streams of each source that have ended. The configuration bounds the sources.
+    failure_counts: BTreeMap<ValidatorId, u64>,
     latest_id: u64,
 }
 
@@ -136,7 +137,13 @@ impl Subscription {
     }
 
     pub fn handle_disconnected(&mut self, peer: ValidatorId) {
-        self.stream.take_if(|stream| stream.source == peer);
+        if self
+            .stream
+            .take_if(|stream| stream.source == peer)
+            .is_some()
+        {
+            *self.failure_counts.entry(peer).or_default() += 1;
+        }
     }
 
     /// Queues the blocks of the current stream, and drops those of earlier ones.
@@ -179,6 +186,10 @@ impl Subscription {
                 || !step.claims.contains_key(&stream.source)
                 || (stream.is_late(step) && has_other_candidate(stream.source, step))
         }) {
+            // Catch-up also ends a new stream, for a lag that its source has not caused.
+            if step.now >= stream.opened_at + CHECK_INTERVAL {
+                *self.failure_counts.entry(stream.source).or_default() += 1;
+            }
             let message = FollowerMessage::Unsubscribe;
             step.output.follower_messages.push((stream.source, message));
         }
@@ -200,20 +211,23 @@ impl Subscription {
         }
     }
 
-    /// The sources take turns, and those that claim the next block come first.
+    /// Prefers a source that claims the next block, then one that has failed least, then the nearest.
+    /// The kernel's buffers limit a distant source to about 3 MB per round trip.
     fn open_stream(&mut self, step: &Step) -> Option<Stream> {
-        let (&source, _) = step.claims.iter().min_by_key(|&(&peer, &height)| {
+        let round_trips = step.services.relay_channel.lock().round_trips.clone();
+        let (&source, _) = step.claims.iter().min_by_key(|&(peer, &height)| {
             (
                 height <= step.tip.height,
-                Some(peer) <= self.latest_source,
-                peer,
+                self.failure_counts.get(peer).copied().unwrap_or(0),
+                round_trips.get(peer).copied().unwrap_or(Duration::MAX),
             )
         })?;
         tracing::debug!(source = source.0, "subscribing to a source");
-        (self.latest_source, self.latest_id) = (Some(source), self.latest_id + 1);
+        self.latest_id += 1;
         Some(Stream {
             source,
             id: self.latest_id,
+            opened_at: step.now,
             next_height: step.tip.height.next(),
             acknowledgement: None,
             checked_at: step.now + RAMP_UP_DURATION,

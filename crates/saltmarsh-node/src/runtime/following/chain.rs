@@ -94,6 +94,9 @@ fn handle_event(
                 first_claims
                     .entry(source)
                     .or_insert(position.finalized_height);
+                if let Some(round_trip) = lane.get_round_trip(peer) {
+                    chain.services().set_round_trip(source, round_trip);
+                }
                 chain.set_peer_position(source, position);
             }
             Ok(FollowerMessage::Position(None)) => chain.remove_peer(ValidatorId(peer.0)),
