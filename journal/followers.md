@@ -47,6 +47,26 @@ Two cases remain: a faulty source together with a reversed chain whose timestamp
 
 An expiry needs no further rule. It follows from the blocks up to a timestamp, so it is true on the current chain however old the tip is.
 
+## Measurements
+
+`run_target.py R4` with 13 validators on emulated links of 1 Gbit/s, 54 s at 25,000 single transfers per second, a drain timeout of 10 s, and a third follower.
+Three runs of cb882c69 on an otherwise idle machine with 32 cores. The lag counts from the first validator's finalization. Times are in ms.
+
+| Follower | Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| One source at 100 ms, never down | Lag p50; p99; maximum | 135; 1,084; 1,135 | 103; 441; 515 | 110; 338; 383 |
+| Sources at 2, 80 and 140 ms, 30 s down | Time to a lag of 1 s | 13,690 | 20,233 | 13,609 |
+| One source at 100 ms, 30 s down | The same | never | never | never |
+| The network | p99 of acknowledgements; failed terms | 11,407; 3 | 572; 0 | 710; 0 |
+
+- In run 1 the network itself fell behind, and the history check failed with 17,296 transfers unacknowledged at the drain timeout. The violations were not
+  recorded, and no run without followers was made beside it. The followers' lag first rose after 10 s, while two of the three were down.
+- One source supplied 1.45 times the chain's rate, also after the load had ended. That is 28 MB/s, or 2.8 MB per round trip, which matches Linux's send buffer of 4 MiB.
+  A larger `net.ipv4.tcp_wmem` was not tried.
+- Catch-up from three sources took rounds of 8.8, 2.6 and 0.9 s. In run 2, the subscription after the second round stayed 2 s behind, at the rate that the same limit gives the source at 140 ms.
+  A follower now prefers the nearest source. That change is not measured.
+- On loopback of a shared machine, a subscription alone regained 2 s per second, and needed about 7 s after 8 s down. Catch-up from three sources needed 6.8 s there, because the processors were the limit.
+
 ## Failures and wrong guesses
 
 - At first, a follower served again as soon as any source reconnected within the timeout. The test of a fork showed it answering from the old chain while its source had the other one. Losing all sources now ends the permission.
