@@ -21,12 +21,7 @@ impl Testbed {
 
 #[test]
 fn bank_pays_and_reads_through_the_second_of_two_chained_followers() {
-    let mut testbed = Testbed::generate(4, |_| {});
-    testbed.add_follower(&[0]);
-    testbed.add_follower(&[4]);
-    testbed.network.start_validators();
-    testbed.start_follower(0);
-    testbed.start_follower(1);
+    let mut testbed = Testbed::start_chain();
     let run_command = |arguments: &str| testbed.run_command(1, arguments);
 
     let payment = format!("transfer --from 0 --to {PAYEE} --amount 1 --reference invoice-1 --json");

@@ -53,6 +53,17 @@ impl Testbed {
         testbed
     }
 
+    /// Starts four validators, a follower of validator 0, and a follower of that follower.
+    fn start_chain() -> Self {
+        let mut testbed = Self::generate(4, |_| {});
+        testbed.add_follower(&[0]);
+        testbed.add_follower(&[4]);
+        testbed.network.start_validators();
+        testbed.start_follower(0);
+        testbed.start_follower(1);
+        testbed
+    }
+
     fn reserve_endpoints(&mut self) -> Endpoints {
         self.ports.push(PortReservation::new(2).unwrap());
         self.ports.last().unwrap().list_endpoints().remove(0)

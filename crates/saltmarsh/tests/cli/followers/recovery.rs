@@ -145,12 +145,7 @@ impl Testbed {
 
 #[test]
 fn chained_followers_serve_no_reversed_block_after_a_restart_with_data_loss() {
-    let mut testbed = Testbed::generate(4, |_| {});
-    testbed.add_follower(&[0]);
-    testbed.add_follower(&[4]);
-    testbed.network.start_validators();
-    testbed.start_follower(0);
-    testbed.start_follower(1);
+    let mut testbed = Testbed::start_chain();
     let kept_height = testbed.prepare_reversal();
     wait_until(|| testbed.read_payee(1).is_some_and(|(_, count)| count == 3));
     testbed.restart_with_data_loss();
