@@ -224,8 +224,11 @@ fn follower_serves_nothing_of_a_reversed_chain_that_its_only_source_presents_as_
     fs::remove_dir_all(testbed.followers.layout().get_data_directory(0)).unwrap();
     let (_source, _) = FaultyNode::start_source(&testbed, 3, &data_directory, |_| {});
     testbed.followers.start_validator(0).unwrap();
-    wait_until(|| testbed.get_gauge(0, "executed_height") >= Some(reversed_height));
-    testbed.wait_until_unready(0, "no source has a recent block");
+    wait_until(|| {
+        let has_imported = testbed.get_gauge(0, "executed_height") >= Some(reversed_height);
+        assert_eq!(testbed.read_payee(0), None);
+        has_imported
+    });
 }
 
 #[test]
