@@ -35,3 +35,9 @@ counted it as a payment of the payee's bank. A resolution now belongs to the sig
 ## Limit
 
 An outbox reads the outcomes of other hosts' holds only while it is open. If it closes first, and the validators then prune those blocks without an archive, that reference is refused.
+
+## Checks
+
+The tests are in `tests/cli/outbox/hold*.rs`. Each of these faults made one fail: an expiry by the page's certificate, a resolution as its signer's payment, an anchor
+at the hold, no holds in the index by content, a late deadline in a shared batch, and a search that ignores resolutions. All but one were applied together.
+The test with killed commands was not seen to fail.

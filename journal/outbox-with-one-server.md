@@ -17,6 +17,9 @@ No page without such a proof crosses into version 5. Before, the page that start
 A head needs its own route. A page ends with a head only if it reaches the end of the feed, which a busy feed's pages may never do.
 While the outbox pays, it asks for the head under the certificate of its last acknowledgement. That saves 67 KB per request with 151 validators.
 
+No proof shows that a block is the latest. A client with validators asks those that it lists, as before. One with only untrusted followers could not report a rejection at all,
+because none of them counts. It now requires a block near its own clock. No test has a stale follower.
+
 ## Why not pages alone
 
 That rule is simpler, but three cases need the head's count.
@@ -24,8 +27,11 @@ That rule is simpler, but three cases need the head's count.
 | Case | With pages alone |
 |---|---|
 | The validators have pruned blocks with incoming payments only | A gap, although the record is complete |
-| A command pays once a day, at a bank that receives a million payments | It first downloads all of them, at about 500 bytes each. A head is one request. |
-| Bulk payments | Each receipt is downloaded and verified a second time |
+| A command starts at a bank that has received about 300,000 payments | It first downloads all of them. That took 6.0, 4.1 and 3.8 s, instead of 0.07, 0.14 and 0.14 s. |
+| 200,000 payments in bulk | Each receipt is verified twice. The client used 3.1, 3.2 and 3.3 s of CPU time, instead of 2.5, 2.8 and 2.9 s. The elapsed times overlap: 2.2 to 3.2 s, and 2.2 to 3.0 s. |
+
+For these figures, the example `outbox_benchmark` read the feed up to each head, or did not, in alternating runs. That one line was not committed.
+It was an optimized debug build with four local validators, on a shared machine with a load average of 90.
 
 The count cannot show a resolution, which enters no log. The outcome of a hold therefore has [its own rule](outbox-holds.md).
 
@@ -33,5 +39,5 @@ Nothing of the repair could be deleted. Networks of versions 3 and 4 still pay, 
 
 ## Checks
 
-The tests are in `tests/cli/outbox/proven_feed.rs`. We also ran 90 tests of the outbox once with version 5 instead of 3 or 4, and 87 passed.
+The tests are in `tests/cli/outbox/proven_feed.rs`. Three of the four failed with stated counts instead of heads. We also ran 90 tests of the outbox once with version 5 instead of 3 or 4, and 87 passed.
 The other three are in `gaps.rs`, and their proxies imitate only the unproven pages.

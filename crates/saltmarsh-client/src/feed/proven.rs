@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use saltmarsh_api::{FeedEntry, MAX_PAGE_ENTRIES, RangeQuery};
-use saltmarsh_types::{Cursor, ParticipantId, RangeSubject, ValidatorId, VerifiedRange};
+use saltmarsh_types::{Cursor, Height, ParticipantId, RangeSubject, ValidatorId, VerifiedRange};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -17,7 +17,7 @@ use super::{Feed, IDLE_DELAY, LONG_POLL_TIME, matches_filters};
 use crate::hedge::ReadPolicy;
 use crate::ranges::build_range_request;
 use crate::retry::create_generator;
-use crate::{ClientError, Response};
+use crate::{Client, ClientError, Response};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The shortest time between the requests of a consumer that waits at the end of its feed. Each page has
@@ -49,6 +49,29 @@ impl ProvenSources {
             probe_at: Instant::now() + PROBE_INTERVAL.mul_f64(create_generator().random()),
             probe: JoinSet::new(),
             next_request_at: Instant::now(),
+        }
+    }
+}
+
+impl Client {
+    /// Returns the height that a proven answer about the present must reach. That is the one of
+    /// [`Self::confirm_finalized_height`], unless the client has only untrusted followers. They can be
+    /// stale, so their block must then have the time of the local clock.
+    pub(crate) async fn find_current_height(&self) -> Result<Height, ClientError> {
+        if !self.list_confirming_validators().is_empty() {
+            return self.confirm_finalized_height().await;
+        }
+        let (timeout, started_at) = (self.shared.options.read_timeout, Instant::now());
+        loop {
+            self.get_finalized_height().await?;
+            if self.has_recent_block() {
+                return Ok(self.shared.finality.get_latest_block().0);
+            }
+            if started_at.elapsed() > timeout {
+                let (actual, required) = (0, self.get_confirmation_count());
+                return Err(ClientError::Unconfirmed { actual, required });
+            }
+            tokio::time::sleep(MIN_REQUEST_INTERVAL).await;
         }
     }
 }

@@ -68,7 +68,7 @@ impl Participant {
     /// [`FeedOptions::include_holds`] has the later ones, from the returned cursor.
     pub async fn list_incoming_holds(&self) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
         let client = self.client();
-        let height = client.confirm_finalized_height().await?;
+        let height = client.find_current_height().await?;
         let parameters = client.genesis().parameters();
         let (_, now_ms) = client.shared.finality.get_latest_block();
         // An earlier hold has expired.

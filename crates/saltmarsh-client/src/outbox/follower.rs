@@ -333,7 +333,7 @@ impl Follower {
                     latest.filter(|latest| latest.header().height > position.height),
                 )
             }
-            _ => (self.client.confirm_finalized_height().await?, None),
+            _ => (self.client.find_current_height().await?, None),
         };
         self.prove_log_end(min_height, certified).await
     }

@@ -163,3 +163,28 @@ fn bank_opens_a_session_at_a_follower() {
     let output = testbed.run_command(0, &format!("balance {PAYEE}"));
     output.assert_result(1, "forbidden");
 }
+
+#[test]
+fn outbox_pays_and_holds_through_one_untrusted_follower() {
+    let testbed = Testbed::start(&[0]);
+    testbed.edit_client_file(|file| file.confirmation_count = None);
+    let pay =
+        |number: u32| format!("transfer --from 0 --to {PAYEE} --amount 1 --reference INV-{number}");
+    // Another host has paid this one.
+    let height = testbed.network.get_json(&pay(0))["height"].clone();
+    fs::remove_dir_all(testbed.network.get_path(crate::support::STATE_DIRECTORY)).unwrap();
+    let run_command = |arguments: String| testbed.run_command(0, &format!("{arguments} --json"));
+    assert_eq!(run_command(pay(0)).parse_json(0)["height"], height);
+    let expired = run_command(pay(1) + " --hold --deadline-in-s 3").parse_json(3);
+    assert_eq!(expired["hold"]["outcome"], "deadline_passed");
+    assert_eq!(run_command(pay(1)).parse_json(3)["already_rejected"], true);
+    assert_eq!(
+        run_command("hold list".into()).parse_json(0)["holds"],
+        serde_json::json!([])
+    );
+    let paid = run_command(pay(1) + " --retry-rejected").parse_json(0);
+    testbed.assert_transfers(
+        0,
+        &[height.as_u64().unwrap(), paid["height"].as_u64().unwrap()],
+    );
+}
