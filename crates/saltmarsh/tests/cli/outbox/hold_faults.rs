@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hyper::Request;
 use hyper::body::Incoming;
-use saltmarsh_client::outbox::{ContentQuery, OutboxError};
+use saltmarsh_client::outbox::{ContentQuery, OutboxError, PaymentRequest};
 use saltmarsh_client::{Cursor, Outcome};
 use saltmarsh_types::RangePage;
 
@@ -205,6 +205,32 @@ async fn an_open_outbox_stores_the_outcome_of_another_hosts_hold_before_it_is_pr
         pay_numbers(&outbox, 0..1).await[0].hold_outcome,
         Some(accepted)
     );
+}
+
+/// The retry names the hold's batch while the hold is open, and its fee must wait with it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_linked_retry_is_sent_only_after_the_rejection_of_its_hold() {
+    let network = Network::start(1);
+    let hold = record_open_hold(&network, build_hold(&network, 0, LONG_TIMEOUT).await).await;
+    let outbox = open_outbox(&network, "host").await;
+    let retry = PaymentRequest {
+        rejected_batch_id: Some(hold.batch_id),
+        ..build_payment(0).into()
+    };
+    let reject = async {
+        assert!(pay_numbers(&outbox, 2..3).await[0].is_settled());
+        assert_eq!(list_outcomes(&network, 1).await, []);
+        load_payee(&network)
+            .reject_hold(&hold, "AC04".parse().unwrap())
+            .await
+    };
+    let (results, _) = tokio::join!(
+        outbox.send_linked_payments([retry, build_payment(1).into()]),
+        reject
+    );
+    assert!(results.unwrap().iter().all(PaymentReceipt::is_settled));
+    let expected = [Outcome::Held, Outcome::HoldRejected, Outcome::Settled];
+    assert_eq!(list_outcomes(&network, 0).await, expected);
 }
 
 /// The new chain keeps the hold, and rejects it.
