@@ -148,3 +148,8 @@ Their network tunnel took as much CPU time as a validator's consensus thread. Th
 - **The outage is a collapse of the product.** Its first 12 s had a p99 of 407 to 686 per second. Then all 101 survivors were needed, and two were 33 and 53 blocks behind.
   One took 3 s to download them from an idle network. Finality then took 0.8 to 2 s, and honest terms failed, although no leader could have been faster.
 - **Recovery was slow too.** With finality back at 400 ms, goodput stayed near 12,000/s for 14 s. The returning validators needed 42 s to rejoin.
+
+## After the transport thread and jemalloc
+
+The question: with the clients spread evenly over 17 generators, and a consensus thread that no longer reads or writes sockets, do 151 validators meet the targets?
+Does a leader that sends fewer and larger blocks under congestion prevent the collapse after an outage?
