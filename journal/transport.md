@@ -140,3 +140,30 @@ whose window has fallen below 10 packets uses BBR until it has recovered; the ga
   dialer names the key that it expects, so two validators that alternate out of phase still meet.
 - **A duplicate is proved by a probe,** not by an open connection, which a restarted process can leave behind.
   Only a reply to a probe that was sent after the second handshake shows two running processes.
+
+## Figures of the transport alone
+
+One 32-vCPU AMD EPYC virtual machine shared with other work, loopback, BBR.
+
+```sh
+cargo run --release -p saltmarsh-net --example all_to_all -- --validators 51 --views 40 --interval-ms 100 [--plain]
+```
+
+The example runs Simplex's message pattern without signatures, one process per validator. Figures
+are medians over validators, with the range of four alternating runs at a load average of 40.
+
+| | Plain TCP | Transport |
+|---|---|---|
+| CPU per message, sent and received | 11.2-12.1 µs | 19.4-24.8 µs |
+| CPU per block | 1.1-1.2 ms | 2.0-2.5 ms |
+| Anonymous memory per process | 0.6 MB (50 connections) | 3.2-3.4 MB (100 connections) |
+| Launch of all processes to full mesh | 0.03-0.1 s | 0.5-1.4 s |
+
+| Case | Result |
+|---|---|
+| 8 nodes, all packets dropped for 3 to 23 s: full mesh after the heal (15 trials) | 61-362 ms |
+| 8 nodes, one restarts: full mesh (9 trials) | 13-23 ms |
+| 50 peers that refuse connections, or drop packets (20 s each) | 0.33% or 0.49% of a core |
+| Refusing one connection of a suspended peer, at 1,000 per second | 87 µs |
+
+Packets were dropped with `tc qdisc replace dev lo root pfifo limit 0` in a network namespace.
