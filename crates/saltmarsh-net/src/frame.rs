@@ -2,7 +2,7 @@
 //!
 //! The highest bit of the length marks a [`Control`] frame. A decoded message owns an allocation of
 //! exactly its length, or shares one of `ARENA_CHUNK_BYTES`. An incomplete one occupies at most
-//! twice the bytes received so far.
+//! twice the bytes received so far, or twice the longest earlier message of its connection.
 
 use std::io;
 
@@ -17,9 +17,18 @@ const MAX_CONTROL_BYTES: usize = 256;
 
 /// `message` must be at most `max_message_bytes` long, which is below `CONTROL_FLAG`.
 pub(crate) fn encode_frame(message: &[u8]) -> Bytes {
-    [&(message.len() as u32).to_le_bytes(), message]
-        .concat()
-        .into()
+    build_frame(message.len(), |output| output.extend_from_slice(message))
+}
+
+/// Like [`encode_frame`], for the message that `encode` appends. That is copied only if it exceeds `expected_bytes`.
+pub(crate) fn build_frame(expected_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    let mut frame = Vec::with_capacity(HEADER_BYTES + expected_bytes);
+    frame.resize(HEADER_BYTES, 0);
+    encode(&mut frame);
+    let length = (frame.len() - HEADER_BYTES) as u32;
+    frame[..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    // A send queue counts only the length.
+    frame.into_boxed_slice().into()
 }
 
 pub(crate) fn encode_control_frame(body: &[u8]) -> Bytes {
@@ -60,6 +69,8 @@ pub(crate) struct FrameDecoder {
     header: [u8; HEADER_BYTES],
     header_length: usize,
     body: Vec<u8>,
+    /// The longest complete body. A message of about that length is not copied as it grows.
+    max_body_bytes: usize,
 }
 
 impl FrameDecoder {
@@ -103,14 +114,15 @@ impl FrameDecoder {
         }
         let received_bytes = self.body.len() + chunk.len();
         if received_bytes > self.body.capacity() {
-            self.body
-                .reserve_exact(length.min(2 * received_bytes) - self.body.len());
+            let capacity = length.min(2 * received_bytes.max(self.max_body_bytes));
+            self.body.reserve_exact(capacity - self.body.len());
         }
         self.body.extend_from_slice(chunk);
         if received_bytes < length {
             return Ok(None);
         }
         self.header_length = 0;
+        self.max_body_bytes = self.max_body_bytes.max(length);
         let body = std::mem::take(&mut self.body);
         Ok(Some(if is_control {
             Frame::Control(Control::decode(&body)?)
@@ -178,6 +190,17 @@ mod tests {
             assert!(arena.0.capacity() <= ARENA_CHUNK_BYTES);
         }
         assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn incomplete_message_occupies_at_most_twice_the_longest_earlier_one() {
+        for (length, expected_bytes) in [(1500, 1500), (100_000, 2000)] {
+            let input = [encode_frame(&[0; 1000]), encode_frame(&vec![0; length])].concat();
+            let (mut decoder, mut input) = (FrameDecoder::default(), &input[..1020]);
+            let mut decode_frame = || decoder.decode_frame(&mut input, usize::MAX, None).unwrap();
+            assert!(decode_frame().is_some() && decode_frame().is_none());
+            assert_eq!(decoder.get_buffered_bytes(), expected_bytes);
+        }
     }
 
     #[test]

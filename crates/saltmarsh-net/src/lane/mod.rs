@@ -24,7 +24,7 @@ pub(crate) use self::control::{PeerMonitor, ProbeState};
 use self::pacer::Pacer;
 use crate::config::LaneKind;
 use crate::connection::{Connection, Receiver, SendQueue};
-use crate::frame::{HEADER_BYTES, MessageArena, encode_frame};
+use crate::frame::{HEADER_BYTES, MessageArena, build_frame};
 use crate::key_list::{KeyList, KeyStatus};
 use crate::read_budget::ReadBudget;
 use crate::shared::Command;
@@ -161,7 +161,7 @@ impl Lane {
     /// Returns `false` if `peer` is not connected with a current key (on the sync lane: unknown or
     /// suspended), if `message` exceeds `max_message_bytes`, or if this call closed the connection.
     pub fn send(&mut self, peer: PeerId, message: &[u8]) -> bool {
-        self.encode_message(message)
+        self.copy_message(message)
             .is_some_and(|message| self.send_encoded(peer, &message))
     }
 
@@ -173,7 +173,7 @@ impl Lane {
 
     /// Sends `message` to every connected peer, in the order of [`Self::get_peers_by_distance`].
     pub fn broadcast(&mut self, message: &[u8]) {
-        if let Some(message) = self.encode_message(message) {
+        if let Some(message) = self.copy_message(message) {
             self.broadcast_encoded(&message);
         }
     }
@@ -350,17 +350,27 @@ impl Lane {
         }
     }
 
-    /// Returns `None` if `message` exceeds `max_message_bytes`.
-    pub fn encode_message(&self, message: &[u8]) -> Option<EncodedMessage> {
+    fn copy_message(&self, message: &[u8]) -> Option<EncodedMessage> {
+        self.encode_message(message.len(), |output| output.extend_from_slice(message))
+    }
+
+    /// Returns the message that `encode` appends to its argument, unless it exceeds `max_message_bytes`.
+    /// `expected_bytes` is the initial capacity.
+    pub fn encode_message(
+        &self,
+        expected_bytes: usize,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<EncodedMessage> {
+        let message = EncodedMessage(build_frame(expected_bytes, encode));
         let (length, limit) = (
-            message.len(),
+            message.get_message_bytes(),
             self.config.get_lane(self.kind).max_message_bytes,
         );
         if length > limit {
             tracing::error!(lane = ?self.kind, "message length {length} exceeds max_message_bytes {limit}");
             return None;
         }
-        Some(EncodedMessage(encode_frame(message)))
+        Some(message)
     }
 
     fn send_message_frame(&mut self, peer: PeerId, frame: &Bytes, now: Instant) -> bool {

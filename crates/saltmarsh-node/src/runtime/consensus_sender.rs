@@ -36,14 +36,14 @@ fn have_same_type(left: &(Destination, Message), right: &(Destination, Message))
 
 /// Equal votes share one encoding. Adds the queued bytes to `counter`.
 fn queue_messages(lane: &mut Lane, messages: &[(Destination, Message)], counter: &Counter) {
-    let (mut buffer, mut total_bytes) = (Vec::new(), 0);
+    // The proposals for all peers have nearly the same length.
+    let (mut previous_bytes, mut total_bytes) = (0, 0);
     let mut encodings: Vec<(&Message, EncodedMessage)> = Vec::new();
     for (destination, message) in messages {
         let cached = encodings.iter().find(|entry| entry.0 == message);
         let encoded = cached.map(|entry| entry.1.clone()).or_else(|| {
-            buffer.clear();
-            message.encode(&mut buffer);
-            let encoded = lane.encode_message(&buffer)?;
+            let encoded = lane.encode_message(previous_bytes, |output| message.encode(output))?;
+            previous_bytes = encoded.get_message_bytes();
             if matches!(message.body, Body::Vote(_)) {
                 encodings.truncate(CACHED_ENCODING_COUNT - 1);
                 encodings.insert(0, (message, encoded.clone()));
