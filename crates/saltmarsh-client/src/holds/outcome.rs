@@ -103,3 +103,48 @@ impl Decode for HoldOutcome {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use saltmarsh_types::{BatchId, BatchKey, Cursor, ParticipantId};
+
+    use super::*;
+
+    #[test]
+    fn decodes_its_encoding_and_no_prefix_or_mutation_as_the_same_outcome() {
+        let mut generator = StdRng::seed_from_u64(0);
+        let receipt = TransferReceipt {
+            batch_key: BatchKey {
+                id: BatchId::new(1, generator.random()),
+                participant: ParticipantId(2),
+            },
+            index: 3,
+            cursor: Cursor::from_height(Height(4)),
+            timestamp_ms: 5,
+            outcome: Outcome::Settled,
+        };
+        let rejection = TransferReceipt {
+            outcome: Outcome::HoldRejected,
+            ..receipt
+        };
+        for outcome in [
+            HoldOutcome::Accepted(receipt),
+            HoldOutcome::Rejected(rejection, "AC04".parse().unwrap()),
+            HoldOutcome::Expired {
+                height: Height(6),
+                timestamp_ms: 7,
+            },
+        ] {
+            let bytes = outcome.to_bytes();
+            assert_eq!(HoldOutcome::from_bytes(bytes.clone()), Ok(outcome));
+            for index in 0..bytes.len() {
+                assert!(HoldOutcome::from_bytes(bytes[..index].to_vec()).is_err());
+                let mut mutated = bytes.clone();
+                mutated[index] ^= generator.random_range(1..=u8::MAX);
+                assert_ne!(HoldOutcome::from_bytes(mutated), Ok(outcome));
+            }
+        }
+    }
+}
