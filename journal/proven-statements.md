@@ -46,6 +46,15 @@ One proof per batch would download the signer's feed of a whole validity period 
 
 A busy bank thus still needs f + 1 validators for an expiry. It can use `get_expiry_proof`, which has no limit.
 
+## Reversed chains
+
+An independent review found that a proof is weaker than f + 1 validators in one case. After a restart with data loss, a survivor has valid certificates of the
+reversed chain. Only the outbox read the [restart records](restart-record.md), so any other client accepted that survivor's statements and expiries.
+
+A statement, a range proof and an expiry now first ask the validators for the records, at most every 5 s. The range's certificate must descend from the restart
+block, which takes one more request on a network that has restarted. If the validators have pruned that header, only the epoch and view are compared.
+A feed outside an outbox compares only those, and only after `update_restart_history`, which `saltmarsh feed` calls once.
+
 ## Checks
 
 `crates/saltmarsh/tests/cli/proven_reads.rs` compares each statement with the one that a validator computes without proofs.

@@ -37,6 +37,8 @@ pub(crate) struct SharedState {
     pub move_searched_at: tokio::sync::Mutex<Option<Instant>>,
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// When [`Client::update_restart_history`] last received the records. It is held meanwhile.
+    pub restarts_checked_at: tokio::sync::Mutex<Option<Instant>>,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
     pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
@@ -57,6 +59,7 @@ impl Client {
             epoch_tracker: EpochTracker::default(),
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
+            restarts_checked_at: Default::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),

@@ -89,6 +89,11 @@ impl Client {
         validators
     }
 
+    /// Whether the client has `confirmation_count` honest endpoints, whichever validators are faulty.
+    pub(crate) fn can_outvote_faults(&self) -> bool {
+        self.list_confirming_validators().len() >= 2 * self.get_confirmation_count() - 1
+    }
+
     /// Returns the validators that count for `confirmation`. Those without a token lower the required
     /// count, so they must not help to reach it.
     pub(crate) fn list_voters(&self, confirmation: Confirmation) -> Vec<ValidatorId> {

@@ -24,6 +24,8 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct ExpiryRanges {
     /// The latest comes first.
     ranges: VecDeque<VerifiedRange>,
+    /// The number of restart records when `ranges` were verified. A later restart can reverse them.
+    restart_count: usize,
     /// The validity of the latest batch without a proof. Batches that overlap it cause no download.
     unprovable_ms: Option<RangeInclusive<u64>>,
 }
@@ -55,12 +57,17 @@ impl Client {
             }
             range.is_batch_expired(&key, parameters).then_some(Ok(true))
         };
+        // A restart of the network can have reversed the server's blocks.
+        let update = tokio::time::timeout(DOWNLOAD_TIMEOUT, self.update_restart_history());
+        if !matches!(update.await, Ok(Ok(()))) {
+            return Ok(false);
+        }
         let mut cache = self.shared.expiry_ranges.lock().await;
-        // A restart of the network can reverse the blocks of an earlier range.
         let finality = &self.shared.finality;
-        cache
-            .ranges
-            .retain(|range| !finality.is_reversed(range.finalization().header()));
+        let restart_count = finality.get_restart_history().records().len();
+        if std::mem::replace(&mut cache.restart_count, restart_count) != restart_count {
+            cache.ranges.clear();
+        }
         if let Some(result) = cache.ranges.iter().find_map(judge_range) {
             return result;
         }

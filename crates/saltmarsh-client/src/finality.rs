@@ -31,7 +31,7 @@ pub(crate) struct Finality {
     /// Identifies this client to the validators that attach certificates to acknowledgements.
     session_id: u64,
     highest: Mutex<Option<Arc<VerifiedFinalization>>>,
-    /// The longest verified one that an outbox of this client has seen.
+    /// The longest verified one that this client has seen.
     restarts: RwLock<Arc<RestartHistory>>,
 }
 

@@ -183,6 +183,7 @@ impl Client {
         start: RangeStart,
         end: RangeEnd,
     ) -> Result<CheckedRange, ClientError> {
+        self.update_restart_history().await?;
         let proof = self
             .find_range_proof(subject, start, end, usize::MAX)
             .await?;
@@ -252,6 +253,9 @@ impl Client {
                 .check_range_page(subject, &query, certified, &response)
                 .await?;
             let range = &checked.range;
+            if certified.is_none() {
+                Box::pin(self.check_restart_link(range.finalization(), &response)).await?;
+            }
             // Each page has a receipt or ends the proof, so a faulty validator cannot prolong it at will.
             if range.receipts().is_empty() && !end.is_reached(range) {
                 let reason = format!(

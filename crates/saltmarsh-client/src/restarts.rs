@@ -5,17 +5,25 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use saltmarsh_api::{ErrorCode, paths};
-use saltmarsh_types::{MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain};
-use tokio::time::{Instant, timeout_at};
+use saltmarsh_api::{ErrorCode, NetworkResponse, ProofQuery, paths};
+use saltmarsh_types::{
+    Height, MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain, VerifiedFinalization,
+};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::endpoint::Endpoint;
 use crate::epoch::GRACE_PERIOD;
 use crate::finality::MAX_TRANSITION_BYTES;
+use crate::hedge::ReadPolicy;
 use crate::{Client, ClientError, Request, Response};
+
+/// A read that depends on the records asks for them again after this time.
+pub(crate) const MAX_CHECK_AGE: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// One validator's unverified history. Release 0.4.0 has no such route, and no `response`.
 struct Answer {
@@ -39,6 +47,115 @@ async fn request_history(endpoint: Arc<Endpoint>) -> Result<Answer, ClientError>
 }
 
 impl Client {
+    /// Learns the network's restart records, unless it did so in the last 5 s. The client then refuses the
+    /// certificates of the blocks that they reverse, which one server could otherwise present as final.
+    ///
+    /// Statements, range proofs and expiries call it themselves.
+    pub async fn update_restart_history(&self) -> Result<(), ClientError> {
+        if !self.shared.options.verify_proofs || self.pinned_validator.is_some() {
+            return Ok(());
+        }
+        let requested_at = Instant::now();
+        let mut checked_at = self.shared.restarts_checked_at.lock().await;
+        if checked_at.is_none_or(|checked_at| requested_at > checked_at + MAX_CHECK_AGE) {
+            Box::pin(self.adopt_latest_restarts()).await?;
+            *checked_at = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Applies and returns the latest history, which is the known one or extends it.
+    ///
+    /// One validator can hide a record, so this needs `confirmation_count` answers. A client whose
+    /// endpoints cannot supply those despite f faults continues with the known history instead.
+    pub(crate) async fn adopt_latest_restarts(&self) -> Result<RestartHistory, ClientError> {
+        let (shared, started_at) = (&self.shared, Instant::now());
+        let (read_timeout, mut has_failed) = (shared.options.read_timeout, false);
+        let known = shared.finality.get_restart_history();
+        loop {
+            let is_required = self.can_outvote_faults();
+            let fetch_timeout = match is_required {
+                true => read_timeout,
+                false => GRACE_PERIOD,
+            };
+            let error = match timeout(fetch_timeout, self.fetch_restart_history(&known)).await {
+                Ok(Ok(latest)) => {
+                    shared.finality.add_restart_history(&latest);
+                    return Ok(latest);
+                }
+                Ok(Err(error)) => error,
+                Err(_) => shared.dispatch.pool.build_timeout_error(read_timeout, None),
+            };
+            let is_invalid = matches!(error, ClientError::InvalidResponse { .. });
+            match has_failed {
+                true if !is_required && !is_invalid => return Ok(RestartHistory::clone(&known)),
+                true if started_at.elapsed() > read_timeout => return Err(error),
+                true => sleep(RETRY_DELAY).await,
+                false => has_failed = true,
+            }
+            self.wait_for_any_validator().await?;
+        }
+    }
+
+    /// Fails unless `certified`, which `source` has sent, descends from the known restart block below it.
+    /// Its epoch and view do not show that, because a reversed chain can have reached higher ones.
+    pub(crate) async fn check_restart_link(
+        &self,
+        certified: &VerifiedFinalization,
+        source: &Response,
+    ) -> Result<(), ClientError> {
+        let (history, height) = (
+            self.shared.finality.get_restart_history(),
+            certified.header().height,
+        );
+        let Some(record) = history.find_record_at(height) else {
+            return Ok(());
+        };
+        let query = ProofQuery {
+            certified_height: Some(height),
+            ..ProofQuery::default()
+        };
+        let request = Request::new(paths::BLOCK_PROOF, &[&record.height], query);
+        let read_digest = |response: Response| async move {
+            let proof = certified.verify_claims(&response.decode_body()?);
+            let proof = proof.map_err(|error| response.build_error(error))?;
+            let block = proof
+                .blocks()
+                .iter()
+                .find(|block| block.height() == record.height);
+            (block.map(|block| block.digest()))
+                .ok_or_else(|| response.build_error("the proof lacks the restart block"))
+        };
+        let policy = ReadPolicy {
+            preferred: Some(source.validator),
+            ..ReadPolicy::default()
+        };
+        match self.execute_read(&request, policy, read_digest).await {
+            Ok(digest) if digest == record.block_digest => Ok(()),
+            Ok(_) => Err(source.build_error(format!(
+                "a restart has reversed its block at height {height}"
+            ))),
+            // One validator cannot cause this error.
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => Ok(()),
+            Err(error) => {
+                Err(source.build_error(format!("no proof links it to the restart block ({error})")))
+            }
+        }
+    }
+
+    /// Waits for the end of an outage, and follows the transitions. It does not raise `min_height`,
+    /// because the answer can be of a reversed chain.
+    async fn wait_for_any_validator(&self) -> Result<(), ClientError> {
+        let request = Request::new(paths::NETWORK, &[], ());
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
+            match response.parse_json::<NetworkResponse>()?.finalized_height {
+                Height(0) => Ok(()),
+                height => self.verify_height(height, &response).await.map(drop),
+            }
+        })
+        .await
+    }
+
     /// Returns the latest verified restart history, which is `known` or extends it.
     ///
     /// Retired keys can sign a false record, but they have also signed the true records of their time.
@@ -154,7 +271,7 @@ impl Client {
             let epoch = chain.latest_validator_set().epoch();
             let request =
                 Request::new(paths::TRANSITION, &[&epoch], ()).with_bulk_lane(MAX_TRANSITION_BYTES);
-            let result = tokio::time::timeout(read_timeout, answer.endpoint.send_request(&request));
+            let result = timeout(read_timeout, answer.endpoint.send_request(&request));
             let transition = result.await.map_err(|_| {
                 response.build_error(format!("it did not send the transition of epoch {epoch}"))
             })??;

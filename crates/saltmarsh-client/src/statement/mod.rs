@@ -20,6 +20,7 @@ impl Client {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
+        self.update_restart_history().await?;
         if is_open_ended(&query) && self.pinned_validator.is_none() {
             // An old statement is true as well, so it must not pass for the current one.
             self.confirm_finalized_height().await?;

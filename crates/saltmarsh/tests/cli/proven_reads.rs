@@ -1,5 +1,6 @@
 //! Statements, past balances and expiries from one untrusted server.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -11,9 +12,12 @@ use saltmarsh_api::files::ClientFile;
 use saltmarsh_api::{StatementQuery, StatementResponse};
 use saltmarsh_client::*;
 use saltmarsh_types::testing::{build_batch_id, build_transfer};
-use saltmarsh_types::{Decode, Encode, ProtocolVersion, RangePage, RangeProof, RangeSubject};
+use saltmarsh_types::{
+    Decode, Encode, ProtocolVersion, RangePage, RangeProof, RangeSubject, RestartHistory,
+};
 
 use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
+use crate::outbox::restarts::sign_restart_at;
 use crate::ranges::upgrade_to_version_5;
 use crate::sdk::load_participant;
 use crate::support::{INITIAL_BALANCE, Network, TIMEOUT, wait_until};
@@ -291,6 +295,71 @@ async fn one_server_proves_expiries_and_cannot_invent_one() {
     let error = client.wait_for_batch(executed).await.unwrap_err();
     assert!(matches!(error, SubmitError::Unresolved { .. }), "{error}");
     assert!(error.to_string().contains("is of the batch"), "{error}");
+}
+
+/// Returns a client whose validator 0 has a reversed chain. Validators 1 and 2 serve only the restart record.
+async fn connect_to_survivor(network: &Network, history: &RestartHistory) -> Client {
+    let encoding = bytes::Bytes::from(history.to_bytes());
+    let serve_history = move |request: Request<Incoming>| {
+        let response = (request.uri().path() == api::paths::RESTARTS)
+            .then(|| Response::new(Full::new(encoding.clone())));
+        async { response.ok_or_else(|| anyhow::anyhow!("the validator is unavailable")) }
+    };
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let mut options = ClientOptions::from_file(&file).unwrap();
+    for id in [1, 2] {
+        let mut endpoint = options.endpoints[0].clone();
+        endpoint.validator = ValidatorId(id);
+        endpoint.url = Some(start_proxy(serve_history.clone()).await);
+        options.endpoints.push(endpoint);
+    }
+    options.confirmation_count = NonZeroUsize::new(2);
+    (options.read_timeout, options.submit_timeout) =
+        (Duration::from_secs(8), Duration::from_secs(8));
+    Client::new(network.generated.genesis.clone(), options).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_of_a_reversed_chain_proves_no_statement_range_or_expiry() {
+    let network = start_version_5_network(1, 3000);
+    let bank = load_participant(&network, 0);
+    let receipt = send_mixed_batch(&bank).await;
+    let (height, client) = (receipt.cursor.height, bank.client());
+    let mut header = client.get_executed_block(height).await.unwrap().header;
+    header.timestamp_ms += 1;
+    // With the first, the reversed chain has reached a higher view than the restart block.
+    let histories = [0, 1_000_000].map(|view_gap| {
+        header.view.0 += view_gap;
+        sign_restart_at(&network, &header)
+    });
+    wait_for_checkpoint(client, height).await;
+    let key = BatchKey {
+        id: build_batch_id(receipt.batch_key.id.timestamp_ms(), 0),
+        ..receipt.batch_key
+    };
+    let expired = Err(SubmitError::Expired(key));
+    assert_eq!(client.wait_for_batch(key).await, expired);
+    let query = StatementQuery {
+        to_height: Some(height),
+        ..StatementQuery::default()
+    };
+    let results = histories.iter().map(async |history| {
+        // Each read has a new client, which knows no restart.
+        let connect = || connect_to_survivor(&network, history);
+        tokio::join!(
+            async { connect().await.get_statement(ACCOUNT, query).await.is_ok() },
+            async { connect().await.get_expiry_proof(key).await.is_ok() },
+            async { connect().await.wait_for_batch(key).await == expired },
+        )
+    });
+    let results = futures_util::future::join_all(results).await;
+    assert_eq!(results, [(false, false, false); 2]);
+
+    // The same server is accepted if its chain has the restart block.
+    let header = client.get_executed_block(height).await.unwrap().header;
+    let client = connect_to_survivor(&network, &sign_restart_at(&network, &header)).await;
+    check_statement(&network, &client, query).await;
+    assert_eq!(client.wait_for_batch(key).await, expired);
 }
 
 #[tokio::test(flavor = "multi_thread")]

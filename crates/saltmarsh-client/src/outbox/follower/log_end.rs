@@ -103,19 +103,13 @@ impl Follower {
             .await
     }
 
-    /// Whether the client has `confirmation_count` honest endpoints, whichever validators are faulty.
-    pub(super) fn can_outvote_faults(&self) -> bool {
-        let client = &self.client;
-        client.list_confirming_validators().len() >= 2 * client.get_confirmation_count() - 1
-    }
-
     /// Like [`Self::read_log_end`], but an overstated count is outvoted if the client has enough
     /// endpoints. Otherwise it would cause one repair after the other.
     pub(super) async fn confirm_log_end(&self) -> Result<LogEnd, ClientError> {
         if self.has_heads() {
             return self.prove_log_end(self.client.min_height(), None).await;
         }
-        match self.can_outvote_faults() {
+        match self.client.can_outvote_faults() {
             true => self.read_confirmed_end().await,
             false => self.read_log_end(true).await,
         }

@@ -3,22 +3,15 @@
 //! A survivor of a reversed chain can prove the anchors of that chain. The records state which chain
 //! is current, and where it begins. Without a record, the comparison of anchors still finds a reversal.
 
-use std::time::Duration;
-
 use saltmarsh_api::ErrorCode;
 use saltmarsh_types::RestartHistory;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use super::Follower;
-use crate::ClientError;
-use crate::epoch::GRACE_PERIOD;
-use crate::outbox::anchor::{Anchor, Comparison, read_latest_height};
+use crate::outbox::anchor::{Anchor, Comparison};
 use crate::outbox::error::OutboxError;
 use crate::outbox::history::Lookup;
-
-/// A proof of the anchors asks for the records again after this time.
-const MAX_CHECK_AGE: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+use crate::restarts::MAX_CHECK_AGE;
 
 impl Follower {
     /// Stores new restart records, and drops the entries that they reverse. Returns whether there were
@@ -33,53 +26,12 @@ impl Follower {
         let stored = self.access_history(|history, _| history.read_restarts());
         let stored = stored.await?;
         finality.add_restart_history(&stored);
-        let latest = self.fetch_restarts(&finality.get_restart_history()).await?;
-        finality.add_restart_history(&latest);
+        let latest = self.client.adopt_latest_restarts().await?;
         let has_new_records = latest.records() != stored.records();
         if !has_new_records || self.apply_restarts(lookup, &stored, latest).await? {
             *self.restarts_checked_at.lock() = Some(requested_at);
         }
         Ok(has_new_records)
-    }
-
-    /// Returns the latest history, which is `known` or extends it.
-    ///
-    /// One validator can hide a record, so this needs `confirmation_count` answers. A client whose
-    /// endpoints cannot supply those despite f faults continues with `known` instead.
-    async fn fetch_restarts(&self, known: &RestartHistory) -> Result<RestartHistory, ClientError> {
-        let (client, started_at) = (&self.client, Instant::now());
-        let (read_timeout, mut has_failed) = (client.shared.options.read_timeout, false);
-        loop {
-            let is_required = self.can_outvote_faults();
-            let fetch = client.fetch_restart_history(known);
-            let error = match timeout(
-                if is_required {
-                    read_timeout
-                } else {
-                    GRACE_PERIOD
-                },
-                fetch,
-            )
-            .await
-            {
-                Ok(Ok(latest)) => return Ok(latest),
-                Ok(Err(error)) => error,
-                Err(_) => client
-                    .shared
-                    .dispatch
-                    .pool
-                    .build_timeout_error(read_timeout, None),
-            };
-            let is_invalid = matches!(error, ClientError::InvalidResponse { .. });
-            match has_failed {
-                true if !is_required && !is_invalid => return Ok(known.clone()),
-                true if started_at.elapsed() > read_timeout => return Err(error),
-                true => sleep(RETRY_DELAY).await,
-                false => has_failed = true,
-            }
-            // Unlike the fetch, this read waits for the end of an outage.
-            read_latest_height(client, false).await?;
-        }
     }
 
     /// Returns false if the record has changed since `lookup`, after which the caller repeats the check.

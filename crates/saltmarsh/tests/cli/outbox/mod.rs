@@ -17,7 +17,7 @@ mod queries;
 mod records;
 mod rejections;
 mod repairs;
-mod restarts;
+pub mod restarts;
 pub mod reversals;
 mod stalls;
 mod suspension;

@@ -6,7 +6,7 @@ use saltmarsh_api::{BundleRequest, ClaimRequest, paths};
 use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_node::KeyDirectory;
 use saltmarsh_types::testing::build_restart_record;
-use saltmarsh_types::{Encode, Height, RestartHistory, ValidatorIndex};
+use saltmarsh_types::{Encode, Header, Height, RestartHistory, ValidatorIndex};
 
 use super::omission::{build_pruned_response, forward_request, start_proxies};
 use super::reversals::{DATA_DIRECTORY, add_blocks, copy_directory};
@@ -21,10 +21,14 @@ pub async fn sign_restart(network: &Network) -> RestartHistory {
         .get_proof(&[ClaimRequest::Block { height }])
         .await
         .unwrap();
-    let header = proof.contents.finalization().header();
+    sign_restart_at(network, proof.contents.finalization().header())
+}
+
+/// Returns a history whose only restart block has `header`. The only validator signs it.
+pub fn sign_restart_at(network: &Network, header: &Header) -> RestartHistory {
     let record = build_restart_record(&RestartHistory::default(), header);
     let keys = KeyDirectory::new(network.generated.layout.get_key_directory(0)).read_latest_keys();
-    let validators = client.genesis().validator_set();
+    let validators = network.generated.genesis.validator_set();
     let signature = record.sign(validators, ValidatorIndex(0), &keys.unwrap().voting_key);
     RestartHistory::assemble(vec![record], validators, [signature]).unwrap()
 }
