@@ -121,6 +121,11 @@ async fn signature_opens_one_session_at_one_url_until_the_key_is_rotated() {
         assert_eq!(get_path(url, path).await.0, expected, "{path}");
     }
 
+    let long_poll_url = [urls[0], "/v1/proofs/feeds/0?cursor=1000000&wait_ms=30000"].concat();
+    let long_poll = tokio::spawn({
+        let token = token.clone();
+        async move { send_request(long_poll_url, &token, vec![]).await.0 }
+    });
     let (status, stream) = get_path(urls[0], "/v1/feed/stream?participant=0").await;
     assert_eq!(status, 200);
     let new_key = SecretKey::generate(Scheme::ml_dsa44());
@@ -128,7 +133,8 @@ async fn signature_opens_one_session_at_one_url_until_the_key_is_rotated() {
     let _ = participant.rotate_own_key(&new_key).await.unwrap();
     let rotated_at = Instant::now();
     let events = read_text(stream).await;
-    // The stream's own timers are longer.
+    assert_eq!(long_poll.await.unwrap(), 401);
+    // The requests' own timers are longer.
     assert!(rotated_at.elapsed() < Duration::from_secs(8));
     assert!(events.contains("session_expired"), "{events}");
     assert_eq!(get_path(urls[0], "/v1/accounts/0").await.0, 401);
@@ -139,6 +145,109 @@ async fn signature_opens_one_session_at_one_url_until_the_key_is_rotated() {
         .get_account(AccountId(0))
         .await
         .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_route_shows_a_session_the_data_of_another_participant() {
+    let network = Network::start_without_tokens(1);
+    let genesis = &network.generated.genesis;
+    let url = genesis.validator_set().members()[0].api_url.as_str();
+    // Only the first transfer is shared with participant 1.
+    let transfers = [(0, 250, 7), (0, 250, 987_654_321), (0, 500, 54_321)];
+    let transfers = transfers.map(|(payer, payee, amount)| build_transfer(payer, payee, amount));
+    let results = load_participant(&network, 0)
+        .send_transfers(&transfers)
+        .await;
+    let receipt = results[0].clone().unwrap();
+    let (id, height) = (receipt.batch_key.id, receipt.cursor.height);
+    let (_, body) = send_request([url, paths::SESSION_NONCE].concat(), "", vec![]).await;
+    let SessionNonceResponse { nonce } = serde_json::from_str(&read_text(body).await).unwrap();
+    let participant = ParticipantId(1);
+    let message = build_session_message(genesis.network_id(), participant, &nonce, url);
+    let request = SessionRequest {
+        participant,
+        nonce,
+        url: url.to_owned(),
+        signature: network.generated.participant_keys[1].sign(&message),
+    };
+    let token = post_session(url, &request).await.unwrap();
+
+    // A new route with a participant or an account in its path is covered without an edit.
+    let (_, body) = send_request([url, paths::OPENAPI].concat(), "", vec![]).await;
+    let document: serde_json::Value = serde_json::from_str(&read_text(body).await).unwrap();
+    let mut targets = Vec::new();
+    for route in document["paths"].as_object().unwrap().keys() {
+        let route = (route.replace("{batch_id}", &id.to_string()))
+            .replace("{height}", &height.to_string())
+            .replace("{account}", "{0}");
+        if !route.contains("{0}") && !route.contains("{participant}") {
+            continue;
+        }
+        // Participant 0, its offline signer, the authority and governance.
+        for signer in [0, 1 << 31, u32::MAX, u32::MAX - 1] {
+            let route = (route.replace("{participant}", &signer.to_string())).replace("{0}", "0");
+            targets.extend(["1", "2", "3"].map(|index| route.replace("{index}", index)));
+        }
+    }
+    assert!(targets.len() >= 12 * 12, "{targets:?}");
+    for route in [paths::FEED, paths::FEED_STREAM] {
+        let queries = [
+            "",
+            "participant=0",
+            "account=0",
+            "participant=0&account=250",
+        ];
+        targets.extend(queries.map(|query| format!("{route}?{query}")));
+    }
+    let queries = ["include_batches=true", "format=binary"];
+    targets.extend(queries.map(|query| format!("/v1/blocks/{height}?{query}")));
+    for target in targets {
+        let (status, body) = send_request([url, &target].concat(), &token, vec![]).await;
+        assert_eq!(status, 403, "{target}");
+        assert!(read_text(body).await.contains("forbidden"), "{target}");
+    }
+    for (claim, expected) in [
+        (
+            format!(r#""transfer","participant":0,"batch_id":"{id}","index":0"#),
+            200,
+        ),
+        (
+            format!(r#""transfer","participant":0,"batch_id":"{id}","index":1"#),
+            403,
+        ),
+        (format!(r#""batch","participant":0,"batch_id":"{id}""#), 403),
+        (r#""balance","account":0"#.to_owned(), 403),
+    ] {
+        let body = format!(r#"{{"claims":[{{"kind":{claim}}}]}}"#).into_bytes();
+        let (status, _) = send_request([url, paths::BUNDLE_PROOF].concat(), &token, body).await;
+        assert_eq!(status, expected, "{claim}");
+    }
+
+    let private_values = [987_654_321, 54_321, INITIAL_BALANCE - 54_328];
+    for (target, has_shared_amount) in [
+        ("/v1/feed?participant=1&include_rejected=true", true),
+        (
+            "/v1/feed?participant=1&account=0&include_rejected=true",
+            true,
+        ),
+        ("/v1/accounts/250/statement", true),
+        ("/v1/proofs/feeds/1", false),
+        ("/v1/proofs/statements/250", false),
+        ("/v1/proofs/heads/1", false),
+    ] {
+        let (status, body) = send_request([url, target].concat(), &token, vec![]).await;
+        assert_eq!(status, 200, "{target}");
+        let body = body.collect().await.unwrap().to_bytes();
+        let contains = |part: &[u8]| body.windows(part.len()).any(|window| window == part);
+        assert_eq!(contains(b"\"7\""), has_shared_amount, "{target}");
+        for value in private_values {
+            let text = format!("\"{value}\"");
+            assert!(
+                !contains(&value.to_be_bytes()) && !contains(text.as_bytes()),
+                "{target} has {value}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -203,6 +203,8 @@ async fn wait_for_receipt(
             .changed()
             .await
             .map_err(ApiError::from_internal_error)?;
+        // Otherwise a revoked client keeps its permit, and learns the time of the next receipt.
+        context.revalidate_credential()?;
     }
     Ok(())
 }
