@@ -24,9 +24,16 @@ So a message that was saved again with other line breaks cannot resume its run. 
 
 A shared digest shows a payee which of its receipts came from one message. Proving a payment's text discloses the whole message.
 
+## Returns
+
+A return first had a derived reference, like any row without one. An independent review paid a return twice by listing it twice in one message.
+The duplicate check also could not see a repetition with a corrected amount, and refused the return of another payment with an equal amount.
+The reference is now derived from `OrgnlUETR` alone. With the amount in it, a corrected return would still be paid twice.
+The cost is that a second partial return of one payment needs a single transfer.
+
 ## Checks
 
-Thirteen public Fedwire samples were each paid on a new network, with `USD` replaced by its currency. So were eight files of `sepaxml`, in versions 03, 09, 10 and 11.
+Thirteen public Fedwire samples were each paid on a USD network. So were, in EUR, eight files of `sepaxml`, in versions 03, 09, 10 and 11.
 Every pacs.002, camt.053 and camt.054 output of those runs validated against its public schema. The element lists were compared with the schemas of those versions, pacs.008.001.08 and pacs.004.001.10.
 The other accepted versions were not tested.
 
@@ -38,3 +45,5 @@ The other accepted versions were not tested.
 | pacs.008 with postal addresses and indentation | 265 MB | 6.4 to 6.9 s | 7.7 to 8.5 s |
 
 The aim was twice the time of the CSV file, and that message misses it. Its profile is flat: a third is the tokenizer, a sixth allocation, and 5% the digest.
+Skipping addresses and remittance information without building their trees gave 4.4 to 4.9 s of CPU time for `--check`, against 4.8 to 5.3 s. That change was dropped.
+A `sepaxml` file of 33 MB took 3.2 s to pay, and the same payments as CSV 1.8 s, in one run.

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use saltmarsh_iso20022::Mapping;
 
+use crate::output::OutputClosed;
+
 #[derive(clap::Args)]
 pub struct MappingArgument {
     /// With --format, name accounts by their IBANs in this mapping
@@ -21,4 +23,12 @@ impl MappingArgument {
 
 pub fn open_buffered_stdout() -> BufWriter<Stdout> {
     BufWriter::new(io::stdout())
+}
+
+/// Gives a message whose reader has exited the same exit code as other output.
+pub fn detect_closed_output(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().map(io::Error::kind) {
+        Some(io::ErrorKind::BrokenPipe) => anyhow::Error::msg(OutputClosed),
+        _ => error,
+    }
 }

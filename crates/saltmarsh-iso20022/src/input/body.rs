@@ -10,7 +10,7 @@ use super::layout::{check_child, check_children, check_code};
 use super::transaction::{ID_COLUMNS, TransactionParser, list_ids};
 use super::xml::{Element, Start, XmlReader};
 
-/// The bound on the elements that precede the transactions of one `PmtInf`.
+/// The bound on the elements of `GrpHdr` and of one `PmtInf`, which each transaction searches.
 const MAX_GROUP_FIELD_COUNT: usize = 64;
 
 pub struct BodyParser<'a, ReportError> {
@@ -41,6 +41,10 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         read_expected_start(reader, layout.body_name)?;
         let header = read_expected_start(reader, "GrpHdr")?;
         let header = reader.read_subtree(header)?;
+        ensure!(
+            header.children.len() <= MAX_GROUP_FIELD_COUNT,
+            "GrpHdr has more than {MAX_GROUP_FIELD_COUNT} elements"
+        );
         check_children(&header, layout.header_children, mapping)?;
         header.get_element("NbOfTxs")?;
         // With another method, the banks settle this payment elsewhere.
@@ -144,7 +148,8 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         if let Some(reference) = transfer.reference
             && let Some(other_line) = self.reference_lines.insert(reference, line_number)
         {
-            bail!("UETR {reference} is also in the transaction on line {other_line}");
+            let uetr = transfer.options.original_reference.unwrap_or(reference);
+            bail!("UETR {uetr} is also in the transaction on line {other_line}");
         }
         self.ids.push(list_ids(transaction).map(str::to_owned));
         self.rows.push(Row {

@@ -127,7 +127,7 @@ fn initiation_inherits_the_debtor_of_each_group() {
 }
 
 #[test]
-fn return_has_the_original_uetr_only_as_its_original_reference() {
+fn return_has_a_reference_that_its_original_uetr_determines() {
     let text = build_document(
         "pacs.004.001.10",
         "PmtRtr",
@@ -139,7 +139,14 @@ fn return_has_the_original_uetr_only_as_its_original_reference() {
     );
     assert_eq!(list_payments(&text), [(0, 700, 700)]);
     let transfer = &parse_with_mapping(&text, MAPPING).unwrap().file.rows[0].transfer;
-    assert_eq!(transfer.reference, None);
+    let expected = saltmarsh_client::parse_reference(&format!("return of {UETR}"));
+    assert_eq!(transfer.reference, Some(expected));
+    let transaction = &text[text.find("<TxInf>").unwrap()..text.find("</PmtRtr>").unwrap()];
+    let repeated = replace_text(&text, transaction, &transaction.repeat(2));
+    assert_refusal(
+        &replace_text(&repeated, "<NbOfTxs>1", "<NbOfTxs>2"),
+        &format!("UETR {UETR} is also in the transaction on line 3"),
+    );
     assert_eq!(transfer.options.original_reference, UETR.parse().ok());
     // These are the parties of the original payment, in the other direction.
     assert_refusal(&text.replace("RtrChain", "OrgnlTxRef"), "identifies Dbtr");
@@ -311,6 +318,11 @@ fn refuses_whatever_could_change_a_payment() {
             "<Document",
             "<!DOCTYPE a [<!ENTITY b \"c\">]><Document",
             "DTD",
+        ),
+        (
+            "<SttlmInf>",
+            &format!("{}<SttlmInf>", "<PmtTpInf/>".repeat(64)),
+            "GrpHdr has more than 64 elements",
         ),
         ("E1", "&b;", "unknown entity"),
         ("E1", &"<A>".repeat(100), "nesting"),

@@ -37,7 +37,9 @@ pub fn write_status_report(
                 }
                 None => xml.write_value("StsId", row.line_number)?,
             }
-            if let Some(reference) = row.transfer.reference.filter(is_uetr) {
+            let transfer = &row.transfer;
+            let reference = transfer.options.original_reference.or(transfer.reference);
+            if let Some(reference) = reference.filter(is_uetr) {
                 xml.write_value("OrgnlUETR", reference)?;
             }
             write_state(xml, state, run.is_registered())?;

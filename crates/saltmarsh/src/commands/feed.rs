@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 
 use super::transfer::parse_reference_argument;
 use crate::connection::ConnectionArguments;
-use crate::iso20022::{MappingArgument, open_buffered_stdout};
+use crate::iso20022::{MappingArgument, detect_closed_output, open_buffered_stdout};
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp,
 };
@@ -61,6 +61,7 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
+    client.update_restart_history().await?;
     let end_height = client.confirm_finalized_height().await?;
     let mut feed = client.open_feed(FeedOptions {
         cursor: arguments.after.map_or(arguments.cursor, Cursor::next),
@@ -74,7 +75,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     });
     let end_height = (!arguments.follow).then_some(end_height);
     match arguments.format {
-        Some(_) => print_notifications(&client, &mut feed, end_height, &arguments).await?,
+        Some(_) => (print_notifications(&client, &mut feed, end_height, &arguments).await)
+            .map_err(detect_closed_output)?,
         None => print_lines(&client, &mut feed, end_height, arguments.output).await?,
     }
     print_diagnostic!("To continue, pass --cursor {}", feed.cursor());

@@ -9,7 +9,7 @@ use saltmarsh_types::{AccountId, Genesis, Height};
 
 use super::feed::format_entry;
 use crate::connection::ConnectionArguments;
-use crate::iso20022::{MappingArgument, open_buffered_stdout};
+use crate::iso20022::{MappingArgument, detect_closed_output, open_buffered_stdout};
 use crate::output::{OutputArguments, format_amount, print_field};
 use crate::parsers::parse_time_ms;
 
@@ -64,7 +64,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             AmountFormat::new(client.genesis()),
             arguments.mapping.read_mapping()?,
         );
-        return write_statement(open_buffered_stdout(), &statement, period, format, &mapping);
+        return write_statement(open_buffered_stdout(), &statement, period, format, &mapping)
+            .map_err(detect_closed_output);
     }
     if arguments.csv {
         return print_line!("{}", statement.format_csv().trim_end_matches('\n'));

@@ -1,6 +1,7 @@
 //! ISO 20022 messages through the program.
 
 use std::fs;
+use std::process::Command;
 
 use saltmarsh_types::ProtocolVersion;
 
@@ -116,6 +117,41 @@ fn pays_a_message_once_and_reports_it() {
         list_values(&notifications.stdout, "<Amt Ccy=\"EUR\">"),
         ["12.50", "990.00"]
     );
+}
+
+#[test]
+fn returns_each_payment_once() {
+    let network = Network::start(1);
+    let pay_return = |id: &str, original_uetr: &str, amount: &str| {
+        let text = format!(
+            "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10\"><PmtRtr>\
+             <GrpHdr><MsgId>{id}</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><OrgnlUETR>{original_uetr}</OrgnlUETR>\
+             <RtrdIntrBkSttlmAmt Ccy=\"EUR\">{amount}</RtrdIntrBkSttlmAmt>\
+             <InstgAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></InstgAgt>\
+             <InstdAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></InstdAgt></TxInf></PmtRtr></Document>"
+        );
+        fs::write(network.get_path("message.xml"), text).unwrap();
+        network.run_command(&format!("{COMMAND} --format pacs.002"))
+    };
+    let mapping = "[agents]\nAAAADEFF = 0\nBBBBFRPP = 700";
+    fs::write(network.get_path("banks.toml"), mapping).unwrap();
+    pay_return("R1", UETR, "5").assert_result(0, "settled");
+    let report = fs::read_to_string(network.get_path("message.xml.results.xml")).unwrap();
+    assert_eq!(list_values(&report, "<OrgnlUETR>"), [UETR]);
+    for amount in ["5", "4.99"] {
+        pay_return("R2", UETR, amount).assert_result(8, "conflict");
+    }
+    // The return of another payment has equal accounts and an equal amount.
+    pay_return("R3", &UETR.replace('0', "1"), "5").assert_result(0, "settled");
+    assert_paid_amount(&network, 1000);
+
+    for command in ["statement 0 --format camt.053", "feed --format camt.054"] {
+        let (_, closed_pipe) = std::io::pipe().unwrap();
+        let mut process = Command::new(env!("CARGO_BIN_EXE_saltmarsh"));
+        process.current_dir(&network.directory).stdout(closed_pipe);
+        let status = process.args(command.split(' ')).status().unwrap();
+        assert_eq!(status.code(), Some(141), "{command}");
+    }
 }
 
 #[test]
