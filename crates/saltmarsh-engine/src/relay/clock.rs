@@ -1,4 +1,4 @@
-//! The time by which the leader is judged. It runs slower while validators are late or links are congested, so every tolerance of
+//! The time by which the leader is judged. It runs slower while validators are late or most leaders are slow, so every tolerance of
 //! the service rule grows by the same factor, and only for the time that the lateness lasts.
 
 use std::time::Duration;
@@ -25,7 +25,8 @@ pub(super) struct ServiceClock {
 
 impl ServiceClock {
     /// Advances to the monotonic time `now`, in a step that is `lateness` behind its deadline.
-    pub fn advance_time(&mut self, now: Duration, lateness: Duration, limits: RelayLimits) {
+    /// It runs at least `min_slowdown` times slower.
+    pub fn advance_time(&mut self, now: Duration, lateness: Duration, min_slowdown: u32, limits: RelayLimits) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = (-elapsed.div_duration_f64(limits.lateness_lifetime())).exp();
         self.own_lateness = lateness
@@ -34,11 +35,9 @@ impl ServiceClock {
             .max(self.own_lateness.mul_f64(decay));
         let delivery_delay = self.own_lateness * STEPS_PER_DELIVERY;
         let max_extension = limits.processing_time() * (MAX_OWN_SLOWDOWN - 1);
-        let own_extension = match limits.is_congested {
-            true => max_extension,
-            false => delivery_delay.min(max_extension),
-        };
-        self.extension = limits.excess_timeout().max(own_extension);
+        self.extension = (limits.excess_timeout())
+            .max(delivery_delay.min(max_extension))
+            .max(limits.processing_time() * (min_slowdown - 1));
         self.now += elapsed.div_f64(self.get_slowdown(limits));
     }
 

@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
-
 use super::ObservedProposal;
 use super::limits::RelayLimits;
 
@@ -31,10 +29,6 @@ pub(super) struct FlowControl {
     own_cost: f64,
     /// The same for all batches.
     chain_bytes: f64,
-    /// `chain_bytes` when the load was last normal. Each change of leader halves it.
-    normal_chain_bytes: f64,
-    /// Whether consensus has not measured that the links carry full blocks.
-    has_small_window: bool,
     latest_block_at: Duration,
     /// The time covered by the blocks since the previous [`Self::update_load`].
     unrecorded_time: Duration,
@@ -68,7 +62,6 @@ impl FlowControl {
         self.unrecorded_time += age;
         self.own_cost *= decay;
         self.chain_bytes = self.chain_bytes * decay + proposal.block.block().payload.len() as f64;
-        self.has_small_window = proposal.guaranteed_window_bytes < MIN_FULL_BUDGET_BYTES * 3 / 4;
     }
 
     pub fn set_leader_backlog(&mut self, has_leader_backlog: bool) {
@@ -82,7 +75,6 @@ impl FlowControl {
             self.drain_deadline = now + limits.retention();
         }
         self.has_leader_backlog = true;
-        self.normal_chain_bytes /= 2.0;
     }
 
     /// Records the cost of the clients' batches that a block has left pending.
@@ -100,21 +92,6 @@ impl FlowControl {
             Load::Backlogged(time) => Load::Backlogged(time + elapsed),
             _ => Load::Backlogged(Duration::ZERO),
         };
-        if self.load == Load::Normal {
-            self.normal_chain_bytes = self.chain_bytes;
-        }
-    }
-
-    /// Whether full links can explain this validator's backlog: the window is small, or the chain carries twice
-    /// what the service rule requires. An overload does not lower the chain's rate, so links explain nothing if
-    /// the leader carries less than half of the earlier load.
-    pub fn is_congested(&self, limits: RelayLimits) -> bool {
-        let max_required_rate = limits.get_service_rate(0, MIN_FULL_BUDGET_BYTES, Duration::ZERO);
-        let is_busy =
-            self.get_chain_rate(limits.averaging_time()) >= 2 * max_required_rate.per_second;
-        self.load != Load::Normal
-            && (self.has_small_window || is_busy)
-            && 2.0 * self.chain_bytes >= self.normal_chain_bytes
     }
 
     pub fn is_backlogged(&self) -> bool {

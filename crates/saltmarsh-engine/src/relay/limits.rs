@@ -19,12 +19,11 @@ pub(super) struct RelayLimits {
     /// The parameter, from which all limits derive. A raised T only slows the [service clock](super::clock).
     pub base_timeout: Duration,
     pub block_interval: Duration,
+    pub term_duration: Duration,
     /// How long a new batch can wait for the block time, because validators compare truncated clocks: 0.
     pub validity_delay: Duration,
     /// What the service rule adds for the lateness of batch threads, beyond the slowdown of its clock.
     pub residual_delay: Duration,
-    /// See [`FlowControl::is_congested`](super::flow_control::FlowControl::is_congested).
-    pub is_congested: bool,
     /// The payload bytes per second of the recent blocks.
     pub chain_rate: u64,
     /// `max_payload_bytes_per_s`, which no leader can exceed.
@@ -41,11 +40,11 @@ impl RelayLimits {
             timeout: timeout.max(base_timeout),
             base_timeout,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
+            term_duration: Duration::from_millis(parameters.term_duration_ms),
             validity_delay: Duration::from_millis(
                 CLOCK_RESOLUTION_MS.saturating_sub(parameters.max_clock_skew_ms),
             ),
             residual_delay: Duration::ZERO,
-            is_congested: false,
             chain_rate: 0,
             max_chain_rate: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count(),

@@ -1,5 +1,6 @@
 //! The messages of the batch lane.
 
+use saltmarsh_consensus::Term;
 use saltmarsh_ledger::QueueSize;
 use saltmarsh_types::codec::{write_bytes, write_list, write_varint};
 use saltmarsh_types::{
@@ -22,6 +23,8 @@ const OFFERS_TAG: u8 = 6;
 pub(super) const REQUESTS_TAG: u8 = 7;
 /// Release 0.3.0 discards this message.
 const DUPLICATES_TAG: u8 = 8;
+/// Release 0.4.0 discards this message.
+const HANDOVER_REQUEST_TAG: u8 = 9;
 
 /// A batch that its sender holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,6 +110,8 @@ pub enum RelayMessage {
     Requests(Vec<BatchRequest>),
     /// From a leader: it already had the batches of this participant that the recipient forwarded unasked.
     Duplicates(ParticipantId),
+    /// To a leader: the sender will suspect it unless it ends this term.
+    HandoverRequest(Term),
 }
 
 impl RelayMessage {
@@ -122,6 +127,7 @@ impl RelayMessage {
             OFFERS_TAG => "batch_offers",
             REQUESTS_TAG => "batch_requests",
             DUPLICATES_TAG => "batch_duplicates",
+            HANDOVER_REQUEST_TAG => "handover_request",
             _ => "batches",
         }
     }
@@ -133,13 +139,14 @@ impl RelayMessage {
             Self::Offers(_) => OFFERS_TAG,
             Self::Requests(_) => REQUESTS_TAG,
             Self::Duplicates(_) => DUPLICATES_TAG,
+            Self::HandoverRequest(_) => HANDOVER_REQUEST_TAG,
         }
     }
 
     pub fn batches(&self) -> &[Batch] {
         match self {
             Self::Forwarded(batches) | Self::Shared(batches) => batches,
-            Self::Offers(_) | Self::Requests(_) | Self::Duplicates(_) => &[],
+            Self::Offers(_) | Self::Requests(_) | Self::Duplicates(_) | Self::HandoverRequest(_) => &[],
         }
     }
 }
@@ -157,6 +164,7 @@ impl Encode for RelayMessage {
             Self::Offers(offers) => write_list(output, offers),
             Self::Requests(requests) => write_list(output, requests),
             Self::Duplicates(participant) => participant.encode(output),
+            Self::HandoverRequest(term) => write_varint(output, term.0),
         }
     }
 }
@@ -169,6 +177,7 @@ impl Decode for RelayMessage {
             OFFERS_TAG => Self::Offers(reader.read_list("offer_count", MAX_OFFER_COUNT)?),
             REQUESTS_TAG => Self::Requests(reader.read_list("request_count", MAX_OFFER_COUNT)?),
             DUPLICATES_TAG => Self::Duplicates(reader.read()?),
+            HANDOVER_REQUEST_TAG => Self::HandoverRequest(Term(reader.read_varint()?)),
             tag => return Err(DecodeError::unsupported("relay message type", tag)),
         })
     }

@@ -47,23 +47,6 @@ impl RelayLimits {
         duration.min(self.base_timeout / 8)
     }
 
-    /// What the latency budget adds for a block on links that may be narrow: 0 from a guaranteed window of
-    /// 256 KiB on, and 410 ms for a full block at 80 KiB.
-    pub fn get_upload_time(self, payload_bytes: usize, window_bytes: usize) -> Duration {
-        let fill = (payload_bytes as f64 / window_bytes as f64).min(1.0);
-        let shortfall = 1.0 - (window_bytes as f64 / MIN_FULL_BUDGET_BYTES as f64).min(1.0);
-        self.base_timeout.mul_f64(fill * shortfall)
-    }
-
-    /// The most that a block is assumed to have room for. On congested links, that is the budget of a full window (L6).
-    pub fn max_assumed_budget(self) -> usize {
-        if self.is_congested {
-            MIN_FULL_BUDGET_BYTES / 8
-        } else {
-            usize::MAX
-        }
-    }
-
     /// A leader gains no more by answering probes late: 200 ms.
     pub fn max_round_trip(self) -> Duration {
         self.base_timeout / 3
@@ -102,29 +85,24 @@ impl RelayLimits {
         self.base_timeout / 24
     }
 
-    /// The cost per second that a leader must serve while a batch of `cost` waits: the smallest window of payload
-    /// and of views (L6), once per `finality_delay`. A block without room for a large batch can be half empty.
-    pub fn get_service_rate(
-        self,
-        cost: usize,
-        window_bytes: usize,
-        finality_delay: Duration,
-    ) -> RateLimit {
+    /// The cost per second that a leader must serve while a batch of `cost` waits: 1.67 MB/s, which links of
+    /// 100 Mbit/s carry. That is the smallest window of views (N1), once per [`Self::max_service_lag`].
+    /// A block without room for a large batch can be half empty.
+    pub fn get_service_rate(self, cost: usize) -> RateLimit {
         let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
-        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(window_bytes);
-        let cycle = finality_delay.max(self.max_service_lag());
-        let rate = (window_cost as f64 / cycle.as_secs_f64()) as u64;
+        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(2 * MIN_FULL_BUDGET_BYTES);
+        let rate = (window_cost as f64 / self.max_service_lag().as_secs_f64()) as u64;
         RateLimit::new(rate.min(self.max_chain_rate / 6), 0)
     }
 
-    /// The rate of the [term limit](super::term_limit), which links of 100 Mbit/s carry: 1.67 MB/s.
-    pub fn get_full_rate(self, cost: usize) -> RateLimit {
-        self.get_service_rate(cost, 2 * MIN_FULL_BUDGET_BYTES, Duration::ZERO)
+    /// The time that a leader has for its last block after a request for a handover: 600 ms.
+    pub fn grace_period(self) -> Duration {
+        self.timeout * super::slow_terms::knob("GRACE", 100) / 100
     }
 
-    /// The term limit has not ended a longer term: 24 s.
-    pub fn max_slow_term_duration(self) -> Duration {
-        self.base_timeout * 40
+    /// How long such a request counts, which is until the suspicion that follows it ends: 3 s.
+    pub fn request_lifetime(self) -> Duration {
+        self.grace_period() + self.timeout * 4
     }
 
     /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.

@@ -112,7 +112,6 @@ impl Voter {
                     leader: get_id(chain, block.leader),
                     received_at: block.received_at,
                     guaranteed_budget_bytes: block.guaranteed_budget_bytes,
-                    guaranteed_window_bytes: block.guaranteed_window_bytes,
                 }
             });
             let proposals = &mut chain.services().relay_channel.lock().proposals;

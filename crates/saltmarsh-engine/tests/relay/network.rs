@@ -212,7 +212,6 @@ impl Network {
                 leader: get_id(self.leader),
                 received_at: Duration::from_millis(self.now_ms),
                 guaranteed_budget_bytes: MIN_FULL_BUDGET_BYTES,
-                guaranteed_window_bytes: MIN_FULL_BUDGET_BYTES,
             });
             node.mempool.set_tip(&self.ledger, &digest);
         }
