@@ -1,6 +1,6 @@
 //! How late this validator's own steps run, for lack of CPU time or because of a slow disk (L7).
 //!
-//! Queues on links do not count, because a leader can fill those.
+//! Queues between validators extend its timeouts too. They are not advertised, and so never raise T.
 
 use std::time::Duration;
 
@@ -40,7 +40,12 @@ impl OwnDelay {
 
     pub fn record_lateness(&mut self, now: Duration, lateness: Duration) {
         self.record_delay(now, lateness);
-        let extension = lateness * EXTENSION_FACTOR;
+        self.extend_timeouts(now, lateness);
+    }
+
+    /// Extends the own timeouts for a `delay` that this validator has just measured.
+    pub fn extend_timeouts(&mut self, now: Duration, delay: Duration) {
+        let extension = delay * EXTENSION_FACTOR;
         if extension >= self.get_extension(now) {
             (self.extension, self.extension_ends_at) =
                 (extension, now + extension.min(PERIOD) + EXTENSION_DURATION);

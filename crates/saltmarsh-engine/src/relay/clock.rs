@@ -1,6 +1,7 @@
-//! The time by which the leader is judged. It runs slower while validators are late or most leaders are slow, so every tolerance of
-//! the service rule grows by the same factor, and only for the time that the lateness lasts.
+//! The time by which the leader is judged. It runs slower while validators are late or their messages wait in queues, so every
+//! tolerance of the service rule grows by the same factor, and only for the time that the cause lasts.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::MIN_RELAY_INTERVAL;
@@ -11,34 +12,71 @@ const STEPS_PER_DELIVERY: u32 = 4;
 /// This thread's lateness slows the clock at most this much, because the factor also multiplies what a censor
 /// may delay. The remainder is added to the tolerances once.
 const MAX_OWN_SLOWDOWN: u32 = 4;
+/// The [queue delay](super::probes) counts this many times on narrow links, because a leader's link is busier than a voter's.
+/// Full links of 20 Mbit/s have about 30 ms, and carry half of the service rate.
+const NARROW_LINK_FACTOR: u32 = 16;
+/// Links of 8 Mbit/s carry a sixth of the service rate, and half of that after a change of leader.
+const MAX_CONGESTION_FACTOR: f64 = 12.0;
+/// The steps of at least 750 ms.
+const HISTORY_LENGTH: usize = 256;
+
+/// Returns by how much `queue_delay` extends the leader's processing time. It counts like lateness, and more on narrow
+/// links. Padding causes queues too, so that addition never lowers the service rate below half of the chain's.
+fn get_queue_extension(queue_delay: Duration, limits: RelayLimits) -> Duration {
+    let service_rate = limits.get_service_rate(0).per_second as f64;
+    let max_factor =
+        (2.0 * service_rate / (limits.chain_rate + 1) as f64).clamp(1.0, MAX_CONGESTION_FACTOR);
+    let narrow_extension =
+        (queue_delay * NARROW_LINK_FACTOR).min(limits.processing_time().mul_f64(max_factor - 1.0));
+    get_step_extension(queue_delay, limits).max(narrow_extension)
+}
+
+fn get_step_extension(step_delay: Duration, limits: RelayLimits) -> Duration {
+    (step_delay * STEPS_PER_DELIVERY).min(limits.processing_time() * (MAX_OWN_SLOWDOWN - 1))
+}
 
 #[derive(Default)]
 pub(super) struct ServiceClock {
     pub now: Duration,
     /// The monotonic time that corresponds to `now`.
     updated_at: Duration,
+    /// The monotonic times of the latest steps, with their readings.
+    history: VecDeque<(Duration, Duration)>,
     /// The longest lateness of this thread's steps, with an exponential decay.
     own_lateness: Duration,
+    /// The longest extension for queues, with the same decay.
+    queue_extension: Duration,
     /// By how much the leader's processing time is extended.
     extension: Duration,
 }
 
 impl ServiceClock {
     /// Advances to the monotonic time `now`, in a step that is `lateness` behind its deadline.
-    /// It runs at least `min_slowdown` times slower.
-    pub fn advance_time(&mut self, now: Duration, lateness: Duration, min_slowdown: u32, limits: RelayLimits) {
+    pub fn advance_time(
+        &mut self,
+        now: Duration,
+        lateness: Duration,
+        queue_delay: Duration,
+        limits: RelayLimits,
+    ) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = (-elapsed.div_duration_f64(limits.lateness_lifetime())).exp();
         self.own_lateness = lateness
             .saturating_sub(MIN_RELAY_INTERVAL)
             .min(limits.timeout)
             .max(self.own_lateness.mul_f64(decay));
-        let delivery_delay = self.own_lateness * STEPS_PER_DELIVERY;
-        let max_extension = limits.processing_time() * (MAX_OWN_SLOWDOWN - 1);
-        self.extension = (limits.excess_timeout())
-            .max(delivery_delay.min(max_extension))
-            .max(limits.processing_time() * (min_slowdown - 1));
+        // A probe also waits for two batch threads, whose lateness has its own limit.
+        let queue_delay = queue_delay.saturating_sub(2 * self.own_lateness);
+        self.queue_extension =
+            get_queue_extension(queue_delay, limits).max(self.queue_extension.mul_f64(decay));
+        self.extension = get_step_extension(self.own_lateness, limits)
+            .max(self.queue_extension)
+            .max(limits.excess_timeout());
         self.now += elapsed.div_f64(self.get_slowdown(limits));
+        if self.history.len() == HISTORY_LENGTH {
+            self.history.pop_front();
+        }
+        self.history.push_back((now, self.now));
     }
 
     /// Returns the part of a delivery's lateness that the slowdown does not cover, as a difference of readings.
@@ -48,15 +86,20 @@ impl ServiceClock {
             .div_f64(self.get_slowdown(limits))
     }
 
+    /// Returns the slowdown that queues alone cause.
+    pub fn get_congestion_factor(&self, limits: RelayLimits) -> f64 {
+        1.0 + (self.queue_extension).div_duration_f64(limits.processing_time())
+    }
+
     fn get_slowdown(&self, limits: RelayLimits) -> f64 {
         1.0 + self.extension.div_duration_f64(limits.processing_time())
     }
 
-    /// Returns the reading at the recent monotonic `time`.
+    /// Returns the reading at the recent monotonic `time`, since which the rate may have changed.
     pub fn get_reading(&self, time: Duration, limits: RelayLimits) -> Duration {
-        let age = self.updated_at.saturating_sub(time);
-        self.now
-            .saturating_sub(age.div_f64(self.get_slowdown(limits)))
+        let index = self.history.partition_point(|&(other, _)| other < time);
+        let (later_time, reading) = self.history.get(index).copied().unwrap_or((time, self.now));
+        reading.saturating_sub((later_time - time).div_f64(self.get_slowdown(limits)))
     }
 
     /// Returns the monotonic time of the future `reading`, at the present rate.

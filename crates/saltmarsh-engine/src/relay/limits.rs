@@ -19,11 +19,12 @@ pub(super) struct RelayLimits {
     /// The parameter, from which all limits derive. A raised T only slows the [service clock](super::clock).
     pub base_timeout: Duration,
     pub block_interval: Duration,
-    pub term_duration: Duration,
     /// How long a new batch can wait for the block time, because validators compare truncated clocks: 0.
     pub validity_delay: Duration,
     /// What the service rule adds for the lateness of batch threads, beyond the slowdown of its clock.
     pub residual_delay: Duration,
+    /// The factor by which queues between validators slow the service clock: 1 to 12.
+    pub congestion_factor: f64,
     /// The payload bytes per second of the recent blocks.
     pub chain_rate: u64,
     /// `max_payload_bytes_per_s`, which no leader can exceed.
@@ -40,16 +41,21 @@ impl RelayLimits {
             timeout: timeout.max(base_timeout),
             base_timeout,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
-            term_duration: Duration::from_millis(parameters.term_duration_ms),
             validity_delay: Duration::from_millis(
                 CLOCK_RESOLUTION_MS.saturating_sub(parameters.max_clock_skew_ms),
             ),
             residual_delay: Duration::ZERO,
+            congestion_factor: 1.0,
             chain_rate: 0,
             max_chain_rate: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count(),
             max_block_transfers: validators.get_max_block_transfers(),
         }
+    }
+
+    /// Whether queues at least halve the service rate.
+    pub fn is_congested(self) -> bool {
+        self.congestion_factor >= 2.0
     }
 
     /// The time between offers: 100 ms.
@@ -82,10 +88,26 @@ impl RelayLimits {
         (BASE_BUDGET_BYTES_PER_S + 2 * self.chain_rate).min(self.max_chain_rate)
     }
 
-    /// What one validator sends a leader on request, without a grant: 66 KB/s.
+    /// The part of that which this validator uses and grants. In a congested network, little more than twice the
+    /// chain's rate remains. What it admits never falls, because its peers may measure no congestion.
+    pub fn usable_budget(self) -> u64 {
+        let base_budget = BASE_BUDGET_BYTES_PER_S as f64 / self.congestion_factor.powi(2);
+        (base_budget as u64 + 2 * self.chain_rate).min(self.max_chain_rate)
+    }
+
+    fn divide_budget(self, bytes_per_s: u64) -> RateLimit {
+        let share = (bytes_per_s / self.validator_count as u64).max(1);
+        RateLimit::new(share, self.small_batch_bytes() as u64)
+    }
+
+    /// What one validator may send a leader on request, without a grant: 66 KB/s.
     pub fn peer_share(self) -> RateLimit {
-        let bytes_per_s = self.peer_budget() / self.validator_count as u64;
-        RateLimit::new(bytes_per_s, self.small_batch_bytes() as u64)
+        self.divide_budget(self.peer_budget())
+    }
+
+    /// What it does send.
+    pub fn usable_share(self) -> RateLimit {
+        self.divide_budget(self.usable_budget())
     }
 
     /// The size up to which a batch is forwarded with any credit, and copied to witnesses: 40 KB.
@@ -114,7 +136,7 @@ impl RelayLimits {
 
     /// A leader grants requests while it receives less than this: 5 MB/s.
     pub fn total_grants(self) -> RateLimit {
-        self.build_limit(self.peer_budget() / 2, 0.25)
+        self.build_limit(self.usable_budget() / 2, 0.25)
     }
 
     /// The granted bytes that one validator sends: 625 KB/s.
@@ -122,16 +144,21 @@ impl RelayLimits {
         self.build_limit(self.peer_budget() / 16, 1.0)
     }
 
-    /// The batches in one offer: 27, which take a tenth of [`Self::peer_share`].
+    /// The batches in one offer: 27.
     pub fn offer_count(self) -> usize {
-        let bytes =
-            self.peer_share().per_second as f64 / 10.0 * self.offer_interval().as_secs_f64();
+        self.get_offer_count(self.usable_share())
+    }
+
+    /// Offers take a tenth of `share`.
+    fn get_offer_count(self, share: RateLimit) -> usize {
+        let bytes = share.per_second as f64 / 10.0 * self.offer_interval().as_secs_f64();
         (bytes as usize / OFFER_BYTES).clamp(1, MAX_OFFER_COUNT)
     }
 
     /// The offered batches of one peer that a leader answers: twice what an honest peer offers.
     pub fn received_offers(self) -> RateLimit {
-        let count_per_s = 2.0 * self.offer_count() as f64 / self.offer_interval().as_secs_f64();
+        let offer_count = self.get_offer_count(self.peer_share());
+        let count_per_s = 2.0 * offer_count as f64 / self.offer_interval().as_secs_f64();
         self.build_limit(count_per_s.ceil() as u64, 4.0)
     }
 

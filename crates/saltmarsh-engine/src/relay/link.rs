@@ -146,7 +146,7 @@ impl LeaderLink {
     /// Sends the requested batches that the limits admit now. The others are offered again, by which
     /// time the leader usually has them from another validator.
     pub fn handle_requests(&mut self, step: &mut Step, requests: &[BatchRequest]) {
-        let (now, share) = (step.now, step.limits.peer_share());
+        let (now, share) = (step.now, step.limits.usable_share());
         self.granted_bytes.set_limit(step.limits.own_grants(), now);
         let mut admitted_keys = Vec::new();
         for BatchRequest { key, pace } in requests {

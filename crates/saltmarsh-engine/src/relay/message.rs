@@ -1,6 +1,5 @@
 //! The messages of the batch lane.
 
-use saltmarsh_consensus::Term;
 use saltmarsh_ledger::QueueSize;
 use saltmarsh_types::codec::{write_bytes, write_list, write_varint};
 use saltmarsh_types::{
@@ -24,7 +23,8 @@ pub(super) const REQUESTS_TAG: u8 = 7;
 /// Release 0.3.0 discards this message.
 const DUPLICATES_TAG: u8 = 8;
 /// Release 0.4.0 discards this message.
-const HANDOVER_REQUEST_TAG: u8 = 9;
+const PROBE_TAG: u8 = 9;
+const PROBE_REPLY_TAG: u8 = 10;
 
 /// A batch that its sender holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -110,8 +110,9 @@ pub enum RelayMessage {
     Requests(Vec<BatchRequest>),
     /// From a leader: it already had the batches of this participant that the recipient forwarded unasked.
     Duplicates(ParticipantId),
-    /// To a leader: the sender will suspect it unless it ends this term.
-    HandoverRequest(Term),
+    /// To any validator, which returns the value at once.
+    Probe(u64),
+    ProbeReply(u64),
 }
 
 impl RelayMessage {
@@ -127,7 +128,7 @@ impl RelayMessage {
             OFFERS_TAG => "batch_offers",
             REQUESTS_TAG => "batch_requests",
             DUPLICATES_TAG => "batch_duplicates",
-            HANDOVER_REQUEST_TAG => "handover_request",
+            PROBE_TAG | PROBE_REPLY_TAG => "probe",
             _ => "batches",
         }
     }
@@ -139,14 +140,15 @@ impl RelayMessage {
             Self::Offers(_) => OFFERS_TAG,
             Self::Requests(_) => REQUESTS_TAG,
             Self::Duplicates(_) => DUPLICATES_TAG,
-            Self::HandoverRequest(_) => HANDOVER_REQUEST_TAG,
+            Self::Probe(_) => PROBE_TAG,
+            Self::ProbeReply(_) => PROBE_REPLY_TAG,
         }
     }
 
     pub fn batches(&self) -> &[Batch] {
         match self {
             Self::Forwarded(batches) | Self::Shared(batches) => batches,
-            Self::Offers(_) | Self::Requests(_) | Self::Duplicates(_) | Self::HandoverRequest(_) => &[],
+            _ => &[],
         }
     }
 }
@@ -164,7 +166,7 @@ impl Encode for RelayMessage {
             Self::Offers(offers) => write_list(output, offers),
             Self::Requests(requests) => write_list(output, requests),
             Self::Duplicates(participant) => participant.encode(output),
-            Self::HandoverRequest(term) => write_varint(output, term.0),
+            Self::Probe(value) | Self::ProbeReply(value) => write_varint(output, *value),
         }
     }
 }
@@ -177,7 +179,8 @@ impl Decode for RelayMessage {
             OFFERS_TAG => Self::Offers(reader.read_list("offer_count", MAX_OFFER_COUNT)?),
             REQUESTS_TAG => Self::Requests(reader.read_list("request_count", MAX_OFFER_COUNT)?),
             DUPLICATES_TAG => Self::Duplicates(reader.read()?),
-            HANDOVER_REQUEST_TAG => Self::HandoverRequest(Term(reader.read_varint()?)),
+            PROBE_TAG => Self::Probe(reader.read_varint()?),
+            PROBE_REPLY_TAG => Self::ProbeReply(reader.read_varint()?),
             tag => return Err(DecodeError::unsupported("relay message type", tag)),
         })
     }

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
 use saltmarsh_ledger::COST_PER_TRANSFER;
 use saltmarsh_types::{MAX_TRANSFERS, RateLimit};
 
@@ -18,6 +17,8 @@ const PIPELINED_BLOCK_COUNT: usize = 4;
 const MAX_WITNESS_COUNT: usize = 12;
 /// The copies for witnesses that a validator sends without a verdict.
 const COPY_BYTES_PER_S: u64 = 1_000_000;
+/// It leaves a leader on a link of 100 Mbit/s more than half of that link.
+const SERVICE_BYTES_PER_S: u64 = 1_300_000;
 /// A link of 100 Mbit/s carries the shards of this payload, and the votes.
 const SENDING_BYTES_PER_S: u64 = 2_500_000;
 
@@ -85,24 +86,17 @@ impl RelayLimits {
         self.base_timeout / 24
     }
 
-    /// The cost per second that a leader must serve while a batch of `cost` waits: 1.67 MB/s, which links of
-    /// 100 Mbit/s carry. That is the smallest window of views (N1), once per [`Self::max_service_lag`].
+    /// The cost per second that a leader must serve while a batch of `cost` waits: 1.3 MB/s, or less if the views that it
+    /// may have in flight (N1) cannot carry that. Each takes 2T / 3 if the most distant voters are needed.
     /// A block without room for a large batch can be half empty.
     pub fn get_service_rate(self, cost: usize) -> RateLimit {
         let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
-        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(2 * MIN_FULL_BUDGET_BYTES);
-        let rate = (window_cost as f64 / self.max_service_lag().as_secs_f64()) as u64;
-        RateLimit::new(rate.min(self.max_chain_rate / 6), 0)
-    }
-
-    /// The time that a leader has for its last block after a request for a handover: 600 ms.
-    pub fn grace_period(self) -> Duration {
-        self.timeout * super::slow_terms::knob("GRACE", 100) / 100
-    }
-
-    /// How long such a request counts, which is until the suspicion that follows it ends: 3 s.
-    pub fn request_lifetime(self) -> Duration {
-        self.grace_period() + self.timeout * 4
+        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost) as f64;
+        let rate = (window_cost / (self.base_timeout * 2 / 3).as_secs_f64()) as u64;
+        RateLimit::new(
+            rate.min(SERVICE_BYTES_PER_S).min(self.max_chain_rate / 6),
+            0,
+        )
     }
 
     /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.
@@ -112,13 +106,12 @@ impl RelayLimits {
     }
 
     /// The own batches that get witnesses: 83 KB/s, and after a verdict as much more as the chain carries.
+    /// Congestion divides that.
     pub fn get_witnessed_bytes(self, has_verdict: bool) -> RateLimit {
         let extra_rate = self.chain_rate * u64::from(has_verdict);
-        self.build_limit(
-            COPY_BYTES_PER_S.min(self.max_chain_rate / 10) / self.witness_count() as u64
-                + extra_rate,
-            1.0,
-        )
+        let rate = COPY_BYTES_PER_S.min(self.max_chain_rate / 10) / self.witness_count() as u64
+            + extra_rate;
+        self.build_limit((rate as f64 / self.congestion_factor) as u64, 1.0)
     }
 
     /// The size up to which several withheld batches share a broadcast: 4 KB.
@@ -128,6 +121,6 @@ impl RelayLimits {
 
     /// The copies of a broadcast batch: 5 MB/s.
     pub fn broadcast_bytes(self) -> RateLimit {
-        self.build_limit(self.peer_budget() / 2, 0.02)
+        self.build_limit(self.usable_budget() / 2, 0.02)
     }
 }

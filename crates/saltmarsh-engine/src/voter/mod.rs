@@ -157,15 +157,13 @@ impl Voter {
         step_consensus: impl FnOnce(&mut Consensus, &mut LedgerApplication<'_>) -> UnsyncedEffects,
     ) -> Option<UnsyncedEffects> {
         let mut channel = chain.services().relay_channel.lock();
-        let (censored_term, exhausted_term) =
-            (channel.censored_term.take(), channel.exhausted_term.take());
+        let censored_term = channel.censored_term.take();
+        let queue_delay = mem::take(&mut channel.queue_delay);
         drop(channel);
         let consensus = self.consensus.as_mut().ok()?;
+        consensus.report_queue_delay(queue_delay);
         if let Some(term) = censored_term {
             consensus.report_censorship(term);
-        }
-        if let Some(term) = exhausted_term {
-            consensus.end_own_term(term);
         }
         Some(step_consensus(consensus, &mut chain.get_application()))
     }

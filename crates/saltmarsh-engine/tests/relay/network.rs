@@ -1,6 +1,6 @@
 //! A network in virtual time. Node `i` is validator `i`, and participant `i` owns account `i`.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use saltmarsh_types::testing::{TestConfig, TestNetwork, build_batch_id, build_tr
 use saltmarsh_types::{Batch, BatchId, Block, Encode, ParticipantId, ValidatorId, View};
 
 pub const DELAY_MS: u64 = 40;
+const QUEUE_DELAY_MS: u64 = 60;
 const STEP_MS: u64 = 10;
 
 pub struct Node {
@@ -36,11 +37,13 @@ pub struct Network {
     pub leader: usize,
     /// The nodes whose messages are lost.
     pub muted_nodes: BTreeSet<usize>,
+    /// The nodes whose messages take [`QUEUE_DELAY_MS`] longer.
+    pub delayed_nodes: BTreeSet<usize>,
     pub sent: Vec<Sent>,
     pub now_ms: u64,
     /// The time from the arrival of a block to its finality.
     pub finality_delay_ms: u64,
-    in_flight: VecDeque<Sent>,
+    in_flight: Vec<Sent>,
     term: Term,
     sequence: u64,
 }
@@ -90,10 +93,11 @@ impl Network {
             ledger,
             leader: 0,
             muted_nodes: BTreeSet::new(),
+            delayed_nodes: BTreeSet::new(),
             sent: Vec::new(),
             now_ms: config.timestamp_ms,
             finality_delay_ms: 0,
-            in_flight: VecDeque::new(),
+            in_flight: Vec::new(),
             term: Term(0),
             sequence: 0,
         };
@@ -171,10 +175,11 @@ impl Network {
     pub fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / STEP_MS {
             self.now_ms += STEP_MS;
-            while let Some(sent) = self
-                .in_flight
-                .pop_front_if(|sent| sent.time_ms + DELAY_MS <= self.now_ms)
-            {
+            let is_due = |sent: &mut Sent| {
+                let is_delayed = self.delayed_nodes.contains(&sent.sender);
+                sent.time_ms + DELAY_MS + QUEUE_DELAY_MS * u64::from(is_delayed) <= self.now_ms
+            };
+            for sent in Vec::from_iter(self.in_flight.extract_if(.., is_due)) {
                 self.deliver_message(sent.sender, sent.recipient, &sent.message);
             }
             let now = Now {
@@ -192,7 +197,7 @@ impl Network {
                         message,
                     };
                     if !self.muted_nodes.contains(&sender) {
-                        self.in_flight.push_back(sent.clone());
+                        self.in_flight.push(sent.clone());
                         self.sent.push(sent);
                     }
                 }

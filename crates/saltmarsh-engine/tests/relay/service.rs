@@ -446,53 +446,25 @@ fn frequent_slight_lateness_accumulates() {
     assert_eq!(network.propose_honestly(10_000), 14);
 }
 
-/// Both leaders serve 256 KiB every 420 ms. Only the first leaves the network idle meanwhile.
-#[test]
-fn required_rate_follows_the_measured_time_to_finality() {
-    for (interval_ms, finality_delay_ms, expects_verdict) in [(420, 0, true), (50, 370, false)] {
-        let mut network = Network::new(151);
-        network.finality_delay_ms = finality_delay_ms;
-        for index in 0..1800 {
-            network.submit_batch(1 + index % 150, 0, 10);
-        }
-        network.run_for(400);
-        // After a slow term, the term limit does not interfere.
-        network.propose_batches(400, &[]);
-        network.start_term(0);
-        let has_verdict = (0..5).any(|_| network.propose_honestly(interval_ms) > 0);
-        assert_eq!(has_verdict, expects_verdict, "interval_ms {interval_ms}");
-    }
-}
-
-/// Each leader serves 1.1 MB/s fairly, which only the term limit forbids.
-#[test]
-fn leader_reaches_the_term_limit_before_any_verdict_and_later_after_a_slow_term() {
+/// Returns whether a leader that serves 1.1 MB/s is suspected within 3.6 s, while the messages of `delayed_count`
+/// validators other than it take 60 ms longer.
+fn is_slow_leader_suspected(delayed_count: usize) -> bool {
     let mut network = Network::new(151);
-    for index in 0..300 {
-        network.submit_batch(1 + index % 150, 0, 1000);
+    network.propose_honestly(400);
+    network.delayed_nodes.extend(1..=delayed_count);
+    for node in 1..=100 {
+        network.submit_batch(node, 0, 1000);
     }
-    for expected_ms in [960..1800, 3840..4800] {
-        let started_at_ms = network.now_ms;
-        while network.nodes[0]
-            .channel
-            .lock()
-            .exhausted_term
-            .take()
-            .is_none()
-        {
-            assert_eq!(network.propose_honestly(150), 0);
-            assert!(network.now_ms < started_at_ms + expected_ms.end);
-        }
-        assert!(network.now_ms >= started_at_ms + expected_ms.start);
-        network.start_term(0);
-    }
+    (0..24).any(|_| network.propose_honestly(150) >= 76)
 }
 
 #[test]
-fn leader_that_ignores_the_term_limit_is_suspected() {
-    let mut network = Network::new(151);
-    for index in 0..300 {
-        network.submit_batch(1 + index % 150, 0, 1000);
-    }
-    assert!((0..40).any(|_| network.propose_honestly(150) > 0));
+fn leader_below_the_service_rate_is_suspected() {
+    assert!(is_slow_leader_suspected(0));
+}
+
+#[test]
+fn only_the_queues_of_most_validators_excuse_a_slow_leader() {
+    assert!(is_slow_leader_suspected(30));
+    assert!(!is_slow_leader_suspected(150));
 }

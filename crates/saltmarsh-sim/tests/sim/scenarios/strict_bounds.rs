@@ -200,9 +200,8 @@ fn leaders_that_imitate_narrow_links_lose_their_terms() {
     }
 }
 
-/// Expected failure: each such term is evidence of narrow links, and extends the term limit of the next one.
+/// Three faulty validators lead in a row.
 #[test]
-#[should_panic(expected = "the latency exceeds its bounds")]
 fn consecutive_leaders_that_imitate_narrow_links_stay_within_the_bounds() {
     assert_within_latency_bounds(
         "padded-throttle --throttled-kb-per-s 500 --duration-s 90 --term-duration-ms 10000 --seed 1",
