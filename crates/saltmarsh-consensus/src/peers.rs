@@ -134,11 +134,9 @@ impl PeerTable {
         self.peers[peer.as_usize()].round_trip
     }
 
-    /// Whether `peer` can lead, and has sent a message at or after `earliest_time`.
-    pub fn is_live(&self, peer: ValidatorIndex, earliest_time: Duration) -> bool {
-        let peer = &self.peers[peer.as_usize()];
-        peer.status_received_at >= earliest_time
-            && peer.status.is_some_and(|status| status.can_lead)
+    /// Returns when the latest message of `peer` arrived.
+    pub fn get_status_time(&self, peer: ValidatorIndex) -> Duration {
+        self.peers[peer.as_usize()].status_received_at
     }
 
     /// Returns the smallest of `values`, one per peer, that q - 1 of them do not exceed.

@@ -79,7 +79,7 @@ impl Consensus {
                 )
             })
             .map(|proposal| proposal.header.clone());
-        if !header.is_some_and(|header| self.poll_payload_limits(view, &header)) {
+        if !header.is_some_and(|header| self.poll_payload_limits(view, &header, false)) {
             return false;
         }
         let proposal = self
@@ -112,7 +112,7 @@ impl Consensus {
         });
         if let Some(digest) = supported
             && let Some(block) = self.payloads.get_block(&digest)
-            && self.poll_payload_limits(view, &block.header)
+            && self.poll_payload_limits(view, &block.header, self.is_overdue(view))
         {
             let dispersal = self.payloads.coder().encode_payload(&block.payload);
             self.counters.recovered_proposals += 1;
@@ -206,10 +206,19 @@ impl Consensus {
                 || header.height.0 <= self.finalized().height.0 + MAX_UNFINALIZED_DEPTH)
     }
 
-    /// Whether the payload limits of L6 allow a vote now.
-    fn poll_payload_limits(&mut self, view: View, header: &Header) -> bool {
-        let is_exempt_from_window =
-            header.is_epoch_boundary() || self.pacemaker.view_timeout.backoff.is_raised();
+    /// Whether the block of `view` has exceeded the finalization timeout.
+    fn is_overdue(&self, view: View) -> bool {
+        let timeout = self.get_timeouts().get_finalization_timeout();
+        let arrived_at = self.pacemaker.get_arrival_time(view);
+        arrived_at.is_some_and(|time| self.clock.now() >= time + timeout)
+    }
+
+    /// Whether the payload limits of L6 allow a vote now. The window does not defer a block that `is_awaited`:
+    /// an honest validator has admitted it, and waits for this vote (L7).
+    fn poll_payload_limits(&mut self, view: View, header: &Header, is_awaited: bool) -> bool {
+        let is_exempt_from_window = is_awaited
+            || header.is_epoch_boundary()
+            || self.pacemaker.view_timeout.backoff.is_raised();
         header.view != view
             || (self.clock.poll_timer(self.rate_cap.get_vote_time(header))
                 && (is_exempt_from_window

@@ -46,6 +46,22 @@ impl Consensus {
         }
     }
 
+    /// Whether this leader must not propose. Each block costs the slow voters the votes of all others, so more
+    /// blocks would only lengthen their backlog. Votes for a later view show that its own link is not the cause.
+    pub(super) fn is_proposal_deferred(&self) -> bool {
+        self.plan.voter_wait.is_active
+            && (self.votes.list_supported_votes())
+                .any(|(vote, _)| vote.kind == VoteKind::Notarize && vote.view > self.view().next())
+    }
+
+    /// Returns the time before which no proposal is late, because the leader has waited for voters too.
+    pub(super) fn get_earliest_proposal_deadline(&self) -> Duration {
+        let active_at = self.plan.voter_wait.active_at;
+        active_at.map_or(Duration::ZERO, |time| {
+            time + self.get_timeouts().view_timeout / 2
+        })
+    }
+
     /// Returns the T by which the service rule judges the leader.
     ///
     /// A wait for voters delays batches too. That rule adds all excess of T to a tolerance of T / 4, so a
@@ -69,13 +85,16 @@ impl Consensus {
             && self.has_responsive_quorum()
     }
 
-    /// Whether a quorum is live, or advertises a delay that explains its silence.
+    /// Whether a quorum is live, catches up, or advertises a delay that explains its silence.
     fn has_responsive_quorum(&self) -> bool {
         let validators = &self.config.validators;
         let responsive_validators = validators.list_indexes().filter(|&index| {
-            let status = self.peers.get_status(index);
             self.is_live(index)
-                || status.is_some_and(|status| self.pacemaker.view_timeout.is_slow(status.delay_ms))
+                || self.peers.get_status(index).is_some_and(|status| {
+                    let is_behind = status.finalized_height < self.finalized().height;
+                    (is_behind && !self.is_silent(index))
+                        || self.pacemaker.view_timeout.is_slow(status.delay_ms)
+                })
         });
         responsive_validators.count() >= validators.quorum()
     }
@@ -91,12 +110,9 @@ impl Consensus {
         let signers = self.config.validators.list_indexes();
         let mut votes =
             signers.filter_map(|signer| self.votes.get_vote(signer, VoteKind::Notarize, view));
-        // A peer cannot recover a repeated proposal (E1) from votes, and its window may defer a larger payload (L6).
+        // A peer cannot recover a repeated proposal (E1) from votes.
         header.view == view
             && !self.is_timestamp_refused(header, suspecting_peers)
-            && self
-                .window
-                .is_admitted_by_peers(header.payload_size as usize)
             && votes.all(|vote| vote.digest == digest)
     }
 

@@ -228,6 +228,32 @@ fn voter_of_a_timely_block_waits_for_votes_until_f_plus_1_peers_suspect_the_lead
 }
 
 #[test]
+fn queue_delay_extends_own_timeouts_but_is_not_advertised() {
+    let mut fixture = Fixture::start_voter();
+    for _ in 0..2 {
+        (fixture.consensus).report_queue_delay(Duration::from_millis(100));
+        fixture.run_step();
+    }
+    assert_eq!(get_finalization_timeout_ms(&fixture), 1050);
+    assert_eq!(fixture.consensus.get_status().delay_ms, 0);
+}
+
+#[test]
+fn block_beyond_the_window_gets_a_vote_only_once_f_plus_1_voters_wait_for_it() {
+    for (voter_count, expects_vote) in [(1, false), (3, true)] {
+        let (mut fixture, _) = start_with_slow_peer(2);
+        let block = fixture.build_block_with_state(&fixture.genesis, 3, &[1; 600_000], |_| {});
+        fixture.deliver_proposal(&block);
+        deliver_prompt_votes(&mut fixture, &block, block.get_notarize_vote(), voter_count);
+        for (delay_ms, expected) in [(700, false), (100, expects_vote)] {
+            fixture.advance_time(Duration::from_millis(delay_ms));
+            let has_voted = fixture.own_votes.contains(&block.get_notarize_vote());
+            assert_eq!(has_voted, expected, "voter_count {voter_count}");
+        }
+    }
+}
+
+#[test]
 fn wait_for_votes_ends_after_5_s() {
     let (mut fixture, block) = start_with_slow_peer(2);
     deliver_supported_block(&mut fixture, &block);

@@ -41,6 +41,18 @@ fn cpu_contention_with_invalid_messages_replaces_no_honest_leader() {
     );
 }
 
+/// The quorum needs voters that take 120 ms per block, which exceeds the block interval.
+#[test]
+fn voters_that_are_slower_than_the_block_interval_replace_no_honest_leader() {
+    let report = run_scenario(
+        "none --protocol-version 5 --profile high-throughput --link-mbit-s 1000 --validators 31 --batch-size 100 \
+         --transfers-per-s 30000 --low-load-s 1 --duration-s 8 --disturbed-voters 14 --disturbance-start-s 2 \
+         --consensus-message-us 2000",
+    );
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+    assert!(report.load.goodput_per_s > 20_000.0, "{report}");
+}
+
 #[test]
 fn censor_delays_no_batch_by_10_s_while_batch_threads_are_late() {
     let report = run_scenario("sustained-censor --faulty-leader --onset-s 5 --relay-delay-ms 600");
