@@ -13,9 +13,9 @@ const STEPS_PER_DELIVERY: u32 = 4;
 /// may delay. The remainder is added to the tolerances once.
 const MAX_OWN_SLOWDOWN: u32 = 4;
 /// The [queue delay](super::probes) counts this many times on narrow links, because a leader's link is busier than a voter's.
-/// Full links of 20 Mbit/s have about 30 ms, and carry half of the service rate.
+/// Full links of 20 Mbit/s have about 30 ms, and carry two thirds of the service rate.
 const NARROW_LINK_FACTOR: u32 = 16;
-/// Links of 8 Mbit/s carry a sixth of the service rate, and half of that after a change of leader.
+/// Links of 8 Mbit/s carry a quarter of the service rate, and a third of that after a change of leader.
 const MAX_CONGESTION_FACTOR: f64 = 12.0;
 /// The steps of at least 750 ms.
 const HISTORY_LENGTH: usize = 256;

@@ -112,3 +112,17 @@ fn twofold_overload_on_links_of_8_mbit_s_keeps_the_leader() {
     let report = run_overload(8, 14_000);
     assert!(report.load.goodput_per_s > 3750.0, "{report}");
 }
+
+/// Expected failure: the first block with a payload takes longer to send than its proposal may be late.
+#[test]
+#[should_panic(expected = "honest terms failed")]
+fn sudden_load_on_links_of_8_mbit_s_keeps_the_leader() {
+    for seed in 0..3 {
+        let report = run_scenario(&format!(
+            "none --validators 13 --term-duration-ms 60000 --duration-s 3 --link-mbit-s 8 --transfers-per-s 5000 \
+             --protocol-version 5 --seed {seed}"
+        ));
+        let failed_count = report.count_failed_honest_terms();
+        assert_eq!(failed_count, 0, "honest terms failed: {report}");
+    }
+}
