@@ -44,6 +44,8 @@ pub(super) struct ServiceClock {
     history: VecDeque<(Duration, Duration)>,
     /// The longest lateness of this thread's steps, with an exponential decay.
     own_lateness: Duration,
+    /// The same for the queue delay, which includes the lateness of peers.
+    queue_delay: Duration,
     /// The longest extension for queues, with the same decay.
     queue_extension: Duration,
     /// By how much the leader's processing time is extended.
@@ -65,11 +67,12 @@ impl ServiceClock {
             .saturating_sub(MIN_RELAY_INTERVAL)
             .min(limits.timeout)
             .max(self.own_lateness.mul_f64(decay));
+        self.queue_delay = queue_delay.max(self.queue_delay.mul_f64(decay));
         // A probe also waits for two batch threads, whose lateness has its own limit.
         let queue_delay = queue_delay.saturating_sub(2 * self.own_lateness);
         self.queue_extension =
             get_queue_extension(queue_delay, limits).max(self.queue_extension.mul_f64(decay));
-        self.extension = get_step_extension(self.own_lateness, limits)
+        self.extension = get_step_extension(self.get_step_delay(), limits)
             .max(self.queue_extension)
             .max(limits.excess_timeout());
         self.now += elapsed.div_f64(self.get_slowdown(limits));
@@ -79,9 +82,13 @@ impl ServiceClock {
         self.history.push_back((now, self.now));
     }
 
+    fn get_step_delay(&self) -> Duration {
+        self.own_lateness.max(self.queue_delay)
+    }
+
     /// Returns the part of a delivery's lateness that the slowdown does not cover, as a difference of readings.
     pub fn get_residual_delay(&self, limits: RelayLimits) -> Duration {
-        (self.own_lateness * STEPS_PER_DELIVERY)
+        (self.get_step_delay() * STEPS_PER_DELIVERY)
             .saturating_sub(self.extension)
             .div_f64(self.get_slowdown(limits))
     }
@@ -91,7 +98,7 @@ impl ServiceClock {
         1.0 + (self.queue_extension).div_duration_f64(limits.processing_time())
     }
 
-    fn get_slowdown(&self, limits: RelayLimits) -> f64 {
+    pub fn get_slowdown(&self, limits: RelayLimits) -> f64 {
         1.0 + self.extension.div_duration_f64(limits.processing_time())
     }
 

@@ -23,6 +23,8 @@ struct Backlog {
     verified: VerifiedBatch,
     /// The highest cost of `verified` and its predecessors.
     largest_cost: usize,
+    /// Whether this validator's own rate limit has delayed `verified`. The leader then needs only half of the rate.
+    was_throttled: bool,
     /// Each participant's cost in the blocks since the first omission.
     served_costs: HashMap<ParticipantId, usize>,
     /// The cost that a fair leader can have served so far. No participant counts with more than this one
@@ -50,7 +52,8 @@ impl Backlog {
             .values()
             .map(|&cost| cost.min(level))
             .sum();
-        let duration = rate.get_duration(fair_cost.saturating_sub(self.fair_cost));
+        let duration = rate.get_duration(fair_cost.saturating_sub(self.fair_cost))
+            * (1 + u32::from(self.was_throttled));
         self.fair_cost = fair_cost.max(self.fair_cost);
         self.served_until += duration;
         duration
@@ -151,6 +154,7 @@ impl FairnessMonitor {
             successor.is_some_and(|delivery| {
                 backlog.verified = delivery.verified.clone();
                 backlog.largest_cost = delivery.cost().max(backlog.largest_cost);
+                backlog.was_throttled = delivery.was_throttled;
                 true
             })
         });
@@ -163,6 +167,7 @@ impl FairnessMonitor {
             let backlog = Backlog {
                 verified: delivery.verified.clone(),
                 largest_cost: delivery.cost(),
+                was_throttled: delivery.was_throttled,
                 served_costs: HashMap::default(),
                 fair_cost: 0,
                 served_until: time,

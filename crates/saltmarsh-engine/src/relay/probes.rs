@@ -36,11 +36,11 @@ struct SampledPeer {
 }
 
 impl SampledPeer {
-    /// A reply counts for T. A delay above T / 3 is that of a pause or a partition, and predicts no other.
+    /// A reply counts for T. A longer delay is that of a pause or a partition, and predicts no other.
     fn get_delay(&self, now: Duration, timeout: Duration) -> Duration {
         let reply = self.latest_reply.as_ref();
         let reply = reply.filter(|reply| now < reply.received_at + timeout);
-        reply.map_or(Duration::ZERO, |reply| reply.delay.min(timeout / 3))
+        reply.map_or(Duration::ZERO, |reply| reply.delay.min(timeout))
     }
 
     fn send_probe(&mut self, step: &mut Step, peer: ValidatorId) {

@@ -21,6 +21,8 @@ const COPY_BYTES_PER_S: u64 = 1_000_000;
 const SERVICE_BYTES_PER_S: u64 = 1_300_000;
 /// A link of 100 Mbit/s carries the shards of this payload, and the votes.
 const SENDING_BYTES_PER_S: u64 = 2_500_000;
+/// Most of such a link.
+const RECEIVING_BYTES_PER_S: f64 = 10e6;
 
 impl RelayLimits {
     pub fn excess_timeout(self) -> Duration {
@@ -46,6 +48,13 @@ impl RelayLimits {
     pub fn get_sending_time(self, payload_bytes: usize) -> Duration {
         let duration = RateLimit::new(SENDING_BYTES_PER_S, 0).get_duration(payload_bytes);
         duration.min(self.base_timeout / 8)
+    }
+
+    /// The time in which a new leader receives what its predecessor carried in 2T, during which its votes arrive
+    /// late: 50 ms at 420 KB/s, and at most T.
+    pub fn takeover_time(self) -> Duration {
+        let share = self.chain_rate as f64 / RECEIVING_BYTES_PER_S;
+        self.averaging_time().mul_f64(share).min(self.base_timeout)
     }
 
     /// A leader gains no more by answering probes late: 200 ms.
