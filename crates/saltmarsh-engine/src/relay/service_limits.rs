@@ -69,13 +69,8 @@ impl RelayLimits {
 
     /// The time from a batch's arrival to its finality: 1.2 s. Beyond the interval and four hops, it covers
     /// either one voter's pause of 400 ms or the leader's request for the batch.
-    pub fn latency_budget(self) -> Duration {
-        self.get_extended_budget(Duration::ZERO)
-    }
-
-    /// The same for a batch that a fair leader has to queue for `queueing_time`. Such a leader does not wait
-    /// for the interval.
-    pub fn get_extended_budget(self, queueing_time: Duration) -> Duration {
+    /// A fair leader that has to queue the batch for `queueing_time` does not wait for the interval.
+    pub fn get_latency_budget(self, queueing_time: Duration) -> Duration {
         self.base_timeout * 4 / 3
             + self.validity_delay
             + self.residual_delay

@@ -137,7 +137,6 @@ fn silent_leaders_stay_within_the_bounds_in_another_order() {
 
 /// With the genesis of version 4, faulty validators lead for nearly the whole run.
 #[test]
-#[should_panic(expected = "the latency exceeds its bounds")]
 fn censor_of_the_largest_participant_stays_within_the_bounds_while_it_leads_throughout() {
     assert_within_latency_bounds(
         "censor-largest --transfers-per-s 500 --duration-s 120 --protocol-version 4",
@@ -146,9 +145,11 @@ fn censor_of_the_largest_participant_stays_within_the_bounds_while_it_leads_thro
 
 #[test]
 fn censor_of_the_largest_participant_stays_within_the_bounds_under_the_latest_protocol() {
-    assert_within_latency_bounds(
-        "censor-largest --transfers-per-s 500 --duration-s 120 --protocol-version 5",
-    );
+    for seed in 0..3 {
+        assert_within_latency_bounds(&format!(
+            "censor-largest --transfers-per-s 500 --duration-s 120 --protocol-version 5 --seed {seed}"
+        ));
+    }
 }
 
 /// Even without an attack, the leader sends 11.5 MB/s for this load.
@@ -191,6 +192,7 @@ fn leaders_that_imitate_narrow_links_lose_their_terms() {
     let commands = [
         "throttle",
         "late-throttle",
+        "flooded-throttle",
         "padded-throttle --throttled-kb-per-s 500",
         "padded-throttle --throttled-kb-per-s 1000",
     ];
