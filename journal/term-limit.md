@@ -1,5 +1,7 @@
 # A term limit against leaders that imitate narrow links
 
+The [queue delay](queue-delay.md) has replaced this rule.
+
 ## Problem
 
 The [service rule](flow-control.md) had learned to tolerate narrow links. By calculation, a faulty leader could then hold the load to 70 KB/s for its whole term. No adversary tested that.
