@@ -55,10 +55,11 @@ Each was missing at first, or was disabled later.
 | The batch thread's lateness is subtracted | With threads that are 600 ms late, a censor delayed a batch by 13 s instead of 5.7 s. |
 | Any slowdown divides the room | With 0.6% of a core, an honest leader's 32 KB block counted as censorship. |
 | A new leader has time to receive the backlog | In an overload on 100 Mbit/s, most validators suspected the leaders after two handovers. |
+| The latency rule pauses in an overload | With 12,000 singles/s on 100 Mbit/s, seven validators suspected the leader while the backlog drained. |
 | A throttled batch halves the rate | `starved-requests` ended 3 honest terms in 50 s. |
 | The clock remembers its readings | When it slowed suddenly, a proposal seemed to have arrived later than it had. |
 
-Deleted: the term limit with its second fairness monitor and its handover, the rate by window and finality, the upload time, the pause of the latency rule, and the history of the chain's rate.
+Deleted: the term limit with its second fairness monitor and its handover, the rate by window and finality, the upload time, and the history of the chain's rate.
 
 ## Waiting for slow voters
 

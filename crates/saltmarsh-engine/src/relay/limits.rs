@@ -27,6 +27,8 @@ pub(super) struct RelayLimits {
     pub congestion_factor: f64,
     /// The payload bytes per second of the recent blocks.
     pub chain_rate: u64,
+    /// Whether own batches exceed their limit although the chain carries the service rate, or queues explain why not.
+    pub is_overloaded: bool,
     /// `max_payload_bytes_per_s`, which no leader can exceed.
     pub max_chain_rate: u64,
     pub validator_count: usize,
@@ -47,15 +49,11 @@ impl RelayLimits {
             residual_delay: Duration::ZERO,
             congestion_factor: 1.0,
             chain_rate: 0,
+            is_overloaded: false,
             max_chain_rate: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count(),
             max_block_transfers: validators.get_max_block_transfers(),
         }
-    }
-
-    /// Whether queues at least halve the service rate.
-    pub fn is_congested(self) -> bool {
-        self.congestion_factor >= 2.0
     }
 
     /// The time between offers: 100 ms.
