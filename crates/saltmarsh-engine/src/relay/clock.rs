@@ -20,19 +20,13 @@ const MAX_CONGESTION_FACTOR: f64 = 12.0;
 /// The steps of at least 750 ms.
 const HISTORY_LENGTH: usize = 256;
 
-/// Returns by how much `queue_delay` extends the leader's processing time. It counts like lateness, and more on narrow
-/// links. Padding causes queues too, so that addition never lowers the service rate below half of the chain's.
+/// Returns by how much `queue_delay` extends the leader's processing time on narrow links. Padding causes queues too,
+/// so this never lowers the service rate below half of the chain's.
 fn get_queue_extension(queue_delay: Duration, limits: RelayLimits) -> Duration {
     let service_rate = limits.get_service_rate(0).per_second as f64;
     let max_factor =
         (2.0 * service_rate / (limits.chain_rate + 1) as f64).clamp(1.0, MAX_CONGESTION_FACTOR);
-    let narrow_extension =
-        (queue_delay * NARROW_LINK_FACTOR).min(limits.processing_time().mul_f64(max_factor - 1.0));
-    get_step_extension(queue_delay, limits).max(narrow_extension)
-}
-
-fn get_step_extension(step_delay: Duration, limits: RelayLimits) -> Duration {
-    (step_delay * STEPS_PER_DELIVERY).min(limits.processing_time() * (MAX_OWN_SLOWDOWN - 1))
+    (queue_delay * NARROW_LINK_FACTOR).min(limits.processing_time().mul_f64(max_factor - 1.0))
 }
 
 #[derive(Default)]
@@ -46,7 +40,7 @@ pub(super) struct ServiceClock {
     own_lateness: Duration,
     /// The same for the queue delay, which includes the lateness of peers.
     queue_delay: Duration,
-    /// The longest extension for queues, with the same decay.
+    /// The longest extension for narrow links, with the same decay.
     queue_extension: Duration,
     /// By how much the leader's processing time is extended.
     extension: Duration,
@@ -72,7 +66,8 @@ impl ServiceClock {
         let queue_delay = queue_delay.saturating_sub(2 * self.own_lateness);
         self.queue_extension =
             get_queue_extension(queue_delay, limits).max(self.queue_extension.mul_f64(decay));
-        self.extension = get_step_extension(self.get_step_delay(), limits)
+        self.extension = (self.get_step_delay() * STEPS_PER_DELIVERY)
+            .min(limits.processing_time() * (MAX_OWN_SLOWDOWN - 1))
             .max(self.queue_extension)
             .max(limits.excess_timeout());
         self.now += elapsed.div_f64(self.get_slowdown(limits));
@@ -93,7 +88,7 @@ impl ServiceClock {
             .div_f64(self.get_slowdown(limits))
     }
 
-    /// Returns the slowdown that queues alone cause.
+    /// Returns the slowdown that narrow links alone cause.
     pub fn get_congestion_factor(&self, limits: RelayLimits) -> f64 {
         1.0 + (self.queue_extension).div_duration_f64(limits.processing_time())
     }

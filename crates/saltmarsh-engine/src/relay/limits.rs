@@ -23,7 +23,7 @@ pub(super) struct RelayLimits {
     pub validity_delay: Duration,
     /// What the service rule adds for the lateness of batch threads, beyond the slowdown of its clock.
     pub residual_delay: Duration,
-    /// The factor by which queues between validators slow the service clock: 1 to 12.
+    /// The factor by which narrow links slow the service clock: 1 to 12.
     pub congestion_factor: f64,
     /// The payload bytes per second of the recent blocks.
     pub chain_rate: u64,

@@ -94,7 +94,11 @@ impl RelayLimits {
     /// may have in flight (N1) cannot carry that. Each takes 2T / 3 if the most distant voters are needed.
     /// A block without room for a large batch can be half empty.
     pub fn get_service_rate(self, cost: usize) -> RateLimit {
-        let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
+        // A block with one such batch has no slack, so the leader gets a fifth more time.
+        let block_cost = match 2 * cost > BLOCK_COST {
+            true => BLOCK_COST * 2 / 5,
+            false => BLOCK_COST - cost,
+        };
         let window_cost = (PIPELINED_BLOCK_COUNT * block_cost) as f64;
         let rate = (window_cost / (self.base_timeout * 2 / 3).as_secs_f64()) as u64;
         RateLimit::new(
