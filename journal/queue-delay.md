@@ -85,6 +85,7 @@ The pause first applied to every wait. On 8 Mbit/s, a leader behind its own queu
 
 ## Open
 
+- With 12,000 singles/s on 100 Mbit/s, the p99 of the time to a refusal was 220 to 364 ms in three seeds before this change, and is 1,619 and 3,147 ms in two of them. Keeping the large credit until saturation fixed one of the two.
 - The last table's remaining failures come from voters whose window defers a vote for over T / 2. They then do not wait.
 - On 8 Mbit/s with terms of 6 s, 0 to 3 of 5 terms fail, and goodput is 2,300 to 5,400. Dividing a successor's credit by the slowdown helped in four of six seeds.
 - `flooded-throttle` uses the batch lane's whole read budget, and gains nothing. An attack on all lanes at once, timed to the probes, was not built.
