@@ -94,9 +94,9 @@ impl RelayLimits {
     /// may have in flight (N1) cannot carry that. Each takes 2T / 3 if the most distant voters are needed.
     /// A block without room for a large batch can be half empty.
     pub fn get_service_rate(self, cost: usize) -> RateLimit {
-        // A block with one such batch has no slack, so the leader gets a fifth more time.
+        // A block holds only one such batch, and the leader can lack it for a whole round of the others.
         let block_cost = match 2 * cost > BLOCK_COST {
-            true => BLOCK_COST * 2 / 5,
+            true => BLOCK_COST / 4,
             false => BLOCK_COST - cost,
         };
         let window_cost = (PIPELINED_BLOCK_COUNT * block_cost) as f64;
