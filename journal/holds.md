@@ -57,6 +57,7 @@ A held amount beside each balance would avoid the lookup, but take 8 more bytes 
 | A report's `rejected_count` includes holds | A script that requires 0 must not accept a hold |
 | The transfer of a resolution must be a well-formed hold, but its deadline has no limit | The resolution's batch ID can be older than the hold's |
 | An acceptance gets `payer_blocked` if the payer's owner is suspended | A suspension must stop the holds that a stolen key has opened |
+| An account that a block opens for a suspended owner is blocked in that block | The blocked ranges were listed only at the start of a block, so a payment to it settled |
 | A resolution counts as a transfer in headers, indexes and the mempool | `Batch::transfers` returns its transfer, so no reader of balances can miss an acceptance |
 | Stored entry values have a third table, with the owners of holds | Those entries name no account, so the account rows lack their owners |
 

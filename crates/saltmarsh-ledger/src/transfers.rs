@@ -1,7 +1,7 @@
 //! Executes transfers, linked groups, holds and resolutions. `docs/ledger.md` lists their rejections in order.
 
 use saltmarsh_types::{
-    AccountId, AccountStatus, Batch, Cursor, Decision, Outcome, ParticipantId, Transfer,
+    AccountId, AccountStatus, Batch, Cursor, Decision, Operation, Outcome, ParticipantId, Transfer,
     split_linked_groups,
 };
 
@@ -52,6 +52,26 @@ impl<'a> Executor<'a> {
             cached_range: None,
             registry,
         }
+    }
+
+    pub fn execute_operation(
+        &mut self,
+        parent: &BlockState,
+        signer: ParticipantId,
+        operation: &Operation,
+    ) -> Outcome {
+        let outcome = self.registry.execute_operation(parent, signer, operation);
+        if let &Operation::OpenAccounts { owner, .. } = operation
+            && outcome.is_settled()
+            && parent.validator_set.rules().has_account_restrictions
+            && self.parent_registry.is_suspended(owner)
+        {
+            // The new accounts can have extended a range that is blocked already.
+            let range = self.registry.ownership.ranges().last().copied();
+            self.blocked_ranges
+                .extend(range.filter(|range| range.owner == owner));
+        }
+        outcome
     }
 
     /// Executes the transfers of `batch`, whose receipts start at `first_cursor` and whose accounts have

@@ -109,6 +109,24 @@ fn suspended_payee_is_blocked_from_the_next_block_since_version_5() {
     }
 }
 
+#[test]
+fn account_of_a_suspended_owner_is_blocked_in_the_block_that_opens_it() {
+    let (mut fixture, owner) = (Fixture::new(&build_version_5_config()), ParticipantId(1));
+    let suspension = Operation::SuspendParticipant { participant: owner };
+    fixture.finalize_batches(&[fixture.sign_operation(AUTHORITY, suspension)]);
+    let account = fixture.ledger.get_reader().get_state().account_count();
+    let opening = Operation::OpenAccounts {
+        owner,
+        first_account: AccountId(account),
+        account_count: 1,
+    };
+    let batches = [
+        fixture.sign_operation(AUTHORITY, opening),
+        fixture.sign_transfers(0, &[(0, account, 1)]),
+    ];
+    assert_eq!(fixture.finalize_batches(&batches), [Settled, PayeeBlocked]);
+}
+
 fn build_record(checkpoint: &Checkpoint, account: u32) -> AccountRecord {
     let (manifest, account) = (checkpoint.manifest(), AccountId(account));
     let chunk = checkpoint.get_chunk(manifest.find_account_chunk(account).unwrap());
