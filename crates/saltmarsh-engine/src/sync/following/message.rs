@@ -34,6 +34,17 @@ pub enum FollowerMessage {
     Batches(Vec<Bytes>),
 }
 
+/// Returns the share of the window that [`FollowerMessage::Blocks`] takes. It includes the memory of
+/// the decoded lists, because a faulty source can fill them with empty items.
+pub(super) fn count_window_bytes(finalization: &[u8], range: &Response) -> usize {
+    const ELEMENT_BYTES: usize = 32;
+    let element_count = match range {
+        Response::Range { items, path } => items.len() + path.len(),
+        _ => 0,
+    };
+    finalization.len() + range.get_content_bytes() + ELEMENT_BYTES * element_count
+}
+
 impl FollowerMessage {
     /// Whether `bytes` starts with the type of a [`FollowerMessage`].
     pub(in crate::sync) fn matches_type(bytes: &[u8]) -> bool {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use saltmarsh_storage::{BlockStore, Result};
 use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId};
 
+use super::message::count_window_bytes;
 use super::{FollowerMessage, WINDOW_BYTES};
 use crate::sync::receive::is_permitted_for_foreign_peer;
 use crate::sync::server::{Server, read_range};
@@ -67,7 +68,7 @@ impl Subscriber {
         };
         self.next_height = Height(first_height.0 + items.len() as u64);
         let finalization = Bytes::from(finalization.to_bytes());
-        let size_bytes = range.get_content_bytes() + finalization.len();
+        let size_bytes = count_window_bytes(&finalization, &range);
         self.unacknowledged_bytes += size_bytes;
         (self.sent_messages).push_back((self.next_height.previous(), size_bytes));
         let message = FollowerMessage::Blocks {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltmarsh_types::{Decode, ExecutedBlock, Finalization, Height, ValidatorId, ValidatorSet};
 
+use super::message::count_window_bytes;
 use super::{FollowerMessage, WINDOW_BYTES};
 use crate::sync::import::ImportContent;
 use crate::sync::message::MAX_ITEM_BYTES;
@@ -161,7 +162,7 @@ impl Subscription {
         let Some(stream) = self.stream.as_mut().filter(is_current) else {
             return Ok(());
         };
-        let size_bytes = range.get_content_bytes() + finalization.len();
+        let size_bytes = count_window_bytes(&finalization, &range);
         stream.queued_bytes += size_bytes;
         if stream.queued_bytes > WINDOW_BYTES + MAX_ITEM_BYTES {
             return Err(Violation::UnexpectedMessage);

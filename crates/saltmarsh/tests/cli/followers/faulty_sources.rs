@@ -16,6 +16,7 @@ use saltmarsh_net::{
 };
 use saltmarsh_node::{NodeConfig, REPLICATION_KEY_FILE_NAME};
 use saltmarsh_storage::{DiskFileSystem, FileSystem};
+use saltmarsh_types::testing::{TestChain, TestConfig, TestNetwork};
 use saltmarsh_types::{Decode, Encode, Epoch, Height, ValidatorId};
 
 use super::Testbed;
@@ -228,6 +229,59 @@ fn follower_serves_nothing_of_a_reversed_chain_that_its_only_source_presents_as_
         let has_imported = testbed.get_gauge(0, "executed_height") >= Some(reversed_height);
         assert_eq!(testbed.read_payee(0), None);
         has_imported
+    });
+}
+
+/// Blocks of a later epoch wait unverified. Each of these messages takes 128 KiB once it is decoded.
+#[test]
+fn follower_suspends_a_source_that_fills_its_memory_with_empty_items() {
+    const MESSAGE_COUNT: usize = 1000;
+    let mut testbed = Testbed::generate(1, |_| {});
+    testbed.add_follower(&[0]);
+    let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+    let mut chain = TestChain::new(&genesis);
+    chain.append_block(vec![], vec![]);
+    let mut finalization = chain.certify_block(1);
+    finalization.header.epoch = Epoch(1);
+    let (mut subscription_id, mut sent_count) = (None, 0);
+    let step_lanes = move |lanes: &mut Lanes, follower| {
+        let position = FollowerMessage::Position(Some(PeerPosition {
+            epoch: Epoch(0),
+            finalized_height: Height(1),
+        }));
+        lanes.consensus.send(follower, &position.to_bytes());
+        for message in receive_messages(&mut lanes.sync) {
+            if let FollowerMessage::Subscribe { id, .. } = message
+                && subscription_id.replace(id) != Some(id)
+            {
+                sent_count = 0;
+            }
+        }
+        while let Some(id) = subscription_id
+            && sent_count < MESSAGE_COUNT
+            && lanes.sync.get_queued_bytes(follower) < 1 << 20
+        {
+            let message = FollowerMessage::Blocks {
+                id,
+                first_height: Height(1),
+                finalization: finalization.to_bytes().into(),
+                range: Response::Range {
+                    items: vec![Default::default(); 4096],
+                    path: Vec::new(),
+                },
+            };
+            lanes.sync.send(follower, &message.to_bytes());
+            sent_count += 1;
+        }
+    };
+    let layout = &testbed.network.generated.layout;
+    let own = NodeConfig::load(&layout.get_node_config_file(0)).unwrap();
+    let _source = FaultyNode::start(&testbed, &own, &testbed.load_config(0), step_lanes);
+    testbed.followers.start_validator(0).unwrap();
+    let log_file = testbed.followers.layout().get_log_file(0);
+    wait_until(|| {
+        let log = fs::read_to_string(&log_file).unwrap();
+        log.contains("suspending a peer")
     });
 }
 
