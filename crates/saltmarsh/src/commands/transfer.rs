@@ -129,8 +129,17 @@ async fn check_earlier_attempt(
         Err(SubmitError::Expired(_)) => return Ok(()),
         result => result?,
     };
+    let mut has_settled = execution.outcomes.contains(&Outcome::Settled);
+    for index in 0..execution.outcomes.len() {
+        let receipt = TransferReceipt::new(key, &execution, index);
+        if receipt.outcome == Outcome::Held {
+            let outcome = participant.wait_for_hold(receipt.cursor).await;
+            let outcome = outcome.map_err(|cause| SubmitError::Unresolved { key, cause })?;
+            has_settled |= outcome.to_outcome().is_settled();
+        }
+    }
     ensure!(
-        !execution.outcomes.contains(&Outcome::Settled) || is_paid().await?,
+        !has_settled || is_paid().await?,
         "batch {batch_id} executed without reference {reference}; omit --reference to repeat that attempt, or --batch-id to make another payment"
     );
     Ok(())

@@ -110,6 +110,26 @@ fn a_hold_expires_is_rejected_and_is_then_accepted() {
 }
 
 #[test]
+fn the_batch_id_of_an_accepted_hold_refuses_another_reference() {
+    let network = Network::start(1);
+    let pay = |options: &str| format!("transfer --from 0 --to 700 --amount 1250 --json {options}");
+    let hold = pay("--reference INV-1 --hold --deadline-in-s 55");
+    let output = run_with_payee(&network, &hold, |cursor| {
+        network.get_json(&format!("hold accept {cursor} {PAYEE}"));
+    });
+    let report = output.parse_json(0);
+    let batch_id = report["batch_id"].as_str().unwrap();
+    let repeat = |reference| {
+        network.run_command(&pay(&format!(
+            "--reference {reference} --batch-id {batch_id}"
+        )))
+    };
+    assert_eq!(repeat("INV-1").parse_json(0)["already_paid"], true);
+    repeat("INV-01").assert_result(1, "executed without reference");
+    assert_eq!(network.get_balance(700), INITIAL_BALANCE + 1250);
+}
+
+#[test]
 #[ignore = "the next test runs it as a child process"]
 fn run_example() {
     if Path::new("devnet").is_symlink() {
