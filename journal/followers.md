@@ -70,5 +70,7 @@ Three runs of cb882c69 on an otherwise idle machine with 32 cores. The lag count
 ## Failures and wrong guesses
 
 - At first, a follower served again as soon as any source reconnected within the timeout. The test of a fork showed it answering from the old chain while its source had the other one. Losing all sources now ends the permission.
+- A refusal was final once one trusted server had joined the untrusted followers that refused. Such a follower could forward the batch that it refused, which then executed.
+- The window counted only the contents of blocks. A message with 4,096 empty items takes 128 KiB, so a source could fill gigabytes of its follower. Each item now counts 32 bytes more.
 - A source's rate starts at 1 MiB/s and took 1.2 s to reach 18 MB/s. A follower that had just started judged each source as late after 1 s, moved to the next cold one, and then fell back to catch-up. A new source now gets 2.5 s, and catch-up waits for 3 s.
 - On a shared machine with 34 to 44% steal time, the emulator delayed packets by 40 to 86 ms at the 99th percentile. The pacer took that for a full link and fell to 1 MiB/s, so followers were 2 to 26 s behind. Those runs are void, but show the priority: followers yield first.

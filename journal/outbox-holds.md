@@ -13,7 +13,7 @@ They end at the closing resolution, or at a block beyond the deadline. The recor
 | The first page must contain the hold | The feed of a third participant has no resolution either, which would look like an expiry |
 | The second row has the hold's cursor | Counts list each cursor once |
 | Its anchor is the block of the resolution, or the certified block that proved the expiry | A reversal can remove an acceptance and keep its hold |
-| An expiry is stored only after a proof of the anchors | Pages of two chains can lack an acceptance that one of them has. This case has no test. |
+| An expiry needs one proof that covers the certified blocks of all pages | Pages of two chains can lack an acceptance that one of them has. At first only the outbox proved its anchors, and `wait_for_hold` reported an accepted hold as expired. |
 | The index by content includes holds, and a match is then resolved | The duplicate check must see a hold that was accepted while no outbox was open |
 | A waiting call leaves its batch job | 400 jobs would otherwise bound the open holds, and delay plain payments |
 
@@ -31,6 +31,7 @@ These were reasoned, not built.
 
 Three readers took every outcome other than `settled` for a rejection. `batch` and `find` exited with 3 for an open hold. `find_payment` missed the acceptance, and
 counted it as a payment of the payee's bank. A resolution now belongs to the signer of its hold.
+A review found a fourth: `transfer --batch-id` took an accepted hold for an unpaid batch, and paid again under another reference.
 
 ## Limit
 

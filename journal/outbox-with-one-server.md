@@ -18,7 +18,8 @@ A head needs its own route. A page ends with a head only if it reaches the end o
 While the outbox pays, it asks for the head under the certificate of its last acknowledgement. That saves 67 KB per request with 151 validators.
 
 No proof shows that a block is the latest. A client with validators asks those that it lists, as before. One with only untrusted followers could not report a rejection at all,
-because none of them counts. It now requires a block near its own clock. No test has a stale follower.
+because none of them counts. It now requires a block near its own clock.
+At first a settlement needed no such block. But that client asks nobody for restart records, so a follower could keep reporting a reversed payment as paid. Each proof of the anchors now needs one.
 
 ## Why not pages alone
 

@@ -43,7 +43,10 @@ impl IntoException for ClientError {
             Self::InvalidResponse { .. } => "invalid_response",
             Self::UnknownValidator(_) => "unknown_validator",
             Self::Timeout { .. } => "timeout",
-            Self::Unconfirmed { .. } | Self::UnknownEpoch { .. } => "unconfirmed",
+            Self::Unconfirmed { .. } | Self::UnknownEpoch { .. } | Self::StaleFollowers { .. } => {
+                "unconfirmed"
+            }
+            Self::ChainReplaced(_) => "chain_replaced",
             Self::BlockTimeAhead { .. } => "block_time_ahead",
             Self::NoHold(_) => "no_hold",
             Self::TooManyMatches(_) => "too_many_matches",

@@ -92,6 +92,14 @@ pub enum ClientError {
     TooManyMatches(Reference),
     #[error("the participant's feed has no receipt with the outcome held at cursor {0}")]
     NoHold(Cursor),
+    #[error(
+        "the chain lacks the final block at height {0}, as after a restart with data loss; create a new client, and repeat the call"
+    )]
+    ChainReplaced(Height),
+    #[error(
+        "the followers have no recent block: the time of block {height} is {age_ms} ms from this machine's clock, so its chain may be outdated or reversed"
+    )]
+    StaleFollowers { height: Height, age_ms: u64 },
     #[error("account {0} does not exist")]
     UnknownAccount(AccountId),
     #[error("account {account} belongs to participant {} ({:?}), not to {expected:?}", owner.participant, owner.name)]

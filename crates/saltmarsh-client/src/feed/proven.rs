@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{Feed, IDLE_DELAY, LONG_POLL_TIME, matches_filters};
+use crate::chain_time::get_unix_time_ms;
 use crate::hedge::ReadPolicy;
 use crate::ranges::build_range_request;
 use crate::retry::create_generator;
@@ -61,18 +62,24 @@ impl Client {
         if !self.list_confirming_validators().is_empty() {
             return self.confirm_finalized_height().await;
         }
+        self.get_finalized_height().await?;
+        self.wait_for_recent_block().await
+    }
+
+    /// Returns the height of the latest verified block, once that has the time of the local clock.
+    pub(crate) async fn wait_for_recent_block(&self) -> Result<Height, ClientError> {
         let (timeout, started_at) = (self.shared.options.read_timeout, Instant::now());
-        loop {
+        let mut delay = Duration::ZERO;
+        while !self.has_recent_block() {
+            if !delay.is_zero() && started_at.elapsed() > timeout {
+                let (height, timestamp_ms) = self.shared.finality.get_latest_block();
+                let age_ms = timestamp_ms.abs_diff(get_unix_time_ms());
+                return Err(ClientError::StaleFollowers { height, age_ms });
+            }
+            tokio::time::sleep(std::mem::replace(&mut delay, MIN_REQUEST_INTERVAL)).await;
             self.get_finalized_height().await?;
-            if self.has_recent_block() {
-                return Ok(self.shared.finality.get_latest_block().0);
-            }
-            if started_at.elapsed() > timeout {
-                let (actual, required) = (0, self.get_confirmation_count());
-                return Err(ClientError::Unconfirmed { actual, required });
-            }
-            tokio::time::sleep(MIN_REQUEST_INTERVAL).await;
         }
+        Ok(self.shared.finality.get_latest_block().0)
     }
 }
 

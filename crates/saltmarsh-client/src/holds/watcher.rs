@@ -1,20 +1,24 @@
 //! Finds the outcomes of any number of holds with one reader of a participant's proven feed.
 //!
 //! A hold has expired only if consecutive pages lead from its own receipt to a block beyond its deadline,
-//! without a closing resolution. Neither a clock nor a later header shows that.
+//! without a closing resolution. Neither a clock nor a later header shows that. The pages must be of one
+//! chain, because a restart with data loss can put an acceptance at a cursor that an earlier page has passed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltmarsh_api::{Cursor, FeedEntry};
-use saltmarsh_types::{Outcome, ParticipantId, VerifiedRange};
+use saltmarsh_api::{ClaimRequest, Cursor, FeedEntry};
+use saltmarsh_types::{Digest, Height, Outcome, ParticipantId, VerifiedRange};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::HoldOutcome;
-use crate::{Client, ClientError, FeedOptions, TransferReceipt};
+use crate::{Client, ClientError, Feed, FeedOptions, TransferReceipt};
+
+/// The number of pages after which their chain is proven even without an expiry.
+const MAX_UNPROVEN_PAGES: usize = 128;
 
 /// The hold's entry, and its outcome.
 type WatchResult = Result<(FeedEntry, HoldOutcome), ClientError>;
@@ -54,6 +58,16 @@ impl State {
         self.watches.values().map(|watch| watch.next_cursor).min()
     }
 
+    /// Whether `page` can end a watch by expiry.
+    fn has_due_hold(&self, page: &VerifiedRange) -> bool {
+        let (mut watches, end_time_ms) = (self.watches.values(), page.find_end_time_ms());
+        watches.any(|watch| {
+            watch
+                .hold
+                .is_some_and(|hold| end_time_ms > hold.deadline_ms)
+        })
+    }
+
     fn apply_page(&mut self, page: &VerifiedRange) {
         for own in page.receipts() {
             let (decision, key) = (own.receipt.decision(), own.receipt.batch_key);
@@ -71,6 +85,7 @@ impl State {
             if receipt.outcome == Outcome::Held {
                 watch.hold = FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt);
             } else if let Some(hold) = watch.hold
+                && own.receipt.transfer() == Some(hold.to_transfer())
                 && let Some(outcome) =
                     decision.and_then(|decision| HoldOutcome::from_resolution(decision, receipt))
                 && let Some(watch) = self.watches.remove(&hold_cursor)
@@ -146,13 +161,59 @@ impl HoldWatcher {
             .expect("a watch ends only with a result, or without a waiting call")
     }
 
+    /// Reads the page at `cursor`. `blocks` has the certified blocks of the pages so far, or a descendant.
+    async fn read_page(
+        &self,
+        feed: &mut Feed,
+        cursor: Cursor,
+        blocks: &mut BTreeSet<(Height, Digest)>,
+    ) -> Result<VerifiedRange, ClientError> {
+        if blocks.len() >= MAX_UNPROVEN_PAGES {
+            self.prove_chain(blocks).await?;
+        }
+        let page = feed
+            .read_proven_page(self.participant, cursor, true)
+            .await?;
+        let certified = page.finalization();
+        blocks.insert((certified.header().height, certified.digest()));
+        if blocks.len() > 1 && self.state.lock().has_due_hold(&page) {
+            self.prove_chain(blocks).await?;
+        }
+        Ok(page)
+    }
+
+    /// Replaces `blocks` with a common descendant.
+    async fn prove_chain(
+        &self,
+        blocks: &mut BTreeSet<(Height, Digest)>,
+    ) -> Result<(), ClientError> {
+        let heights = BTreeSet::from_iter(blocks.iter().map(|&(height, _)| height));
+        let claims = heights
+            .into_iter()
+            .map(|height| ClaimRequest::Block { height });
+        let proof = self
+            .client
+            .get_proof(&Vec::from_iter(claims))
+            .await?
+            .contents;
+        let proven = proof.blocks().iter();
+        let proven = BTreeSet::from_iter(proven.map(|block| (block.height(), block.digest())));
+        if let Some(&(height, _)) = blocks.difference(&proven).next() {
+            return Err(ClientError::ChainReplaced(height));
+        }
+        let certified = proof.finalization();
+        *blocks = BTreeSet::from([(certified.header().height, certified.digest())]);
+        Ok(())
+    }
+
     async fn read_pages(self) {
+        let mut blocks = BTreeSet::new();
         let mut feed = self.client.open_feed(FeedOptions::default());
         let (timeout, mut advanced_at) =
             (self.client.shared.options.submit_timeout, Instant::now());
         let find_next_cursor = || self.state.lock().find_next_cursor();
         while let Some(cursor) = find_next_cursor() {
-            let result = feed.read_proven_page(self.participant, cursor, true).await;
+            let result = self.read_page(&mut feed, cursor, &mut blocks).await;
             let mut state = self.state.lock();
             let last_error = match result {
                 Ok(page) => {
@@ -163,6 +224,11 @@ impl HoldWatcher {
                     None
                 }
                 Err(ClientError::Timeout { last_error, .. }) => last_error,
+                Err(error @ ClientError::ChainReplaced(_)) => {
+                    state.fail_watches(error, |_| true);
+                    blocks.clear();
+                    continue;
+                }
                 Err(error) => {
                     state.fail_watches(error, |watch| watch.next_cursor.height == cursor.height);
                     continue;

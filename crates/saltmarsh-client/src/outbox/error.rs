@@ -206,6 +206,9 @@ impl From<FileError> for OutboxError {
 
 impl From<ClientError> for OutboxError {
     fn from(error: ClientError) -> Self {
-        SubmitError::NotSent(error).into()
+        match error {
+            ClientError::ChainReplaced(height) => Self::ChainReplaced { height },
+            error => SubmitError::NotSent(error).into(),
+        }
     }
 }

@@ -157,10 +157,14 @@ impl Follower {
         operation: impl FnOnce(&History, Height) -> Result<T, OutboxError> + Send + 'static,
     ) -> Result<T, OutboxError> {
         let (history, log_start) = (self.history.clone(), self.get_log_start());
+        self.add_latest_tip();
+        run_blocking(move || operation(&history, log_start)).await
+    }
+
+    fn add_latest_tip(&self) {
         let latest = self.client.shared.finality.get_latest_finalization();
         let anchor = latest.as_deref().map(Anchor::from);
-        history.anchors.lock().tips.extend(anchor);
-        run_blocking(move || operation(&history, log_start)).await
+        self.history.anchors.lock().tips.extend(anchor);
     }
 
     pub async fn import_payments(&self, payments: Vec<PaymentReceipt>) -> Result<(), OutboxError> {

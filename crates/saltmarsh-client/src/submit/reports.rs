@@ -117,9 +117,10 @@ impl Reports {
         // A validator that refuses the token does not look for an earlier execution.
         let mut voters = client.list_voters(Confirmation::Configured);
         voters.retain(|id| self.invalidity_reporters.contains(id) && has_current_url(id));
-        let has_trusted_reporter =
-            (self.reporters.iter()).any(|&id| !client.is_untrusted_follower(id));
-        let is_unexecuted = (target.is_first_submission && has_trusted_reporter)
+        // An untrusted follower can forward the batch that it refuses.
+        let has_untrusted_reporter =
+            (self.reporters.iter()).any(|&id| client.is_untrusted_follower(id));
+        let is_unexecuted = (target.is_first_submission && !has_untrusted_reporter)
             || voters.len() >= client.get_required_count(Confirmation::Configured);
         let is_refused = target.mailbox.batch.is_some() && !is_accepted && !is_old && is_unexecuted;
         Some(match find_most_common(&self.refusals).cloned() {

@@ -77,6 +77,11 @@ impl Follower {
         if self.update_restarts(lookup).await? {
             return Ok(false);
         }
+        // Untrusted followers can hide a restart, but a reversed chain has no recent block.
+        if self.client.list_confirming_validators().is_empty() {
+            self.client.wait_for_recent_block().await?;
+            self.add_latest_tip();
+        }
         let (requested_at, own_tips) = (Instant::now(), self.history.anchors.lock().tips.clone());
         let (anchors, mut comparison) = (&own_tips | &lookup.metadata.tips, Comparison::default());
         self.compare_anchors(&mut comparison, Vec::from_iter(anchors.clone()))

@@ -4,6 +4,7 @@ mod archive;
 mod clients;
 mod faulty_sources;
 mod recovery;
+mod untrusted;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

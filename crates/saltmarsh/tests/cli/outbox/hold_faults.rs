@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use hyper::Request;
 use hyper::body::Incoming;
 use saltmarsh_client::outbox::{ContentQuery, OutboxError, PaymentRequest};
-use saltmarsh_client::{Cursor, Outcome};
+use saltmarsh_client::{ClientError, Cursor, Outcome};
 use saltmarsh_types::RangePage;
 
 use super::holds::{
@@ -17,7 +17,9 @@ use super::omission::{ProxyResult, build_pruned_response};
 use super::proven_feed::{
     connect_to_one_server, forge_pages, open_for, remove_claims, remove_receipts,
 };
-use super::reversals::{DATA_DIRECTORY, copy_directory, wait_for_height};
+use super::reversals::{
+    DATA_DIRECTORY, add_blocks, copy_directory, restart_with_clock_offset, wait_for_height,
+};
 use super::*;
 use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY, build_command};
 
@@ -257,6 +259,31 @@ async fn removes_a_reversed_acceptance_and_keeps_its_hold() {
     assert!(!found.is_settled());
 }
 
+/// The new chain has the acceptance at a height that the waiting call has read on the reversed one.
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_of_two_chains_prove_no_expiry() {
+    let mut network = Network::start(1);
+    let hold = record_open_hold(&network, build_hold(&network, 0, LONG_TIMEOUT).await).await;
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    add_blocks(&network, 60).await;
+    let payer = load_participant(&network, 0);
+    let client = payer.client().clone();
+    let wait = tokio::spawn(async move { payer.wait_for_hold(hold.cursor).await });
+    wait_until(|| client.min_height() > hold.cursor.height);
+    let read_height = client.min_height();
+    wait_until(|| client.min_height() > read_height);
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let accepted = load_payee(&network).accept_hold(&hold).await.unwrap();
+    assert!(accepted.to_outcome().is_settled() && accepted.get_block().0 < read_height);
+    restart_with_clock_offset(&mut network, "+1h");
+    add_blocks(&network, 70).await;
+    let result = wait.await.unwrap();
+    assert!(
+        matches!(result, Err(ClientError::ChainReplaced(_))),
+        "{result:?}"
+    );
+}
+
 /// Each command is killed while its hold is open. Its record is then damaged, and another one waits.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_command_opens_no_second_hold_whatever_happens_to_its_record() {
@@ -290,7 +317,7 @@ async fn a_killed_command_opens_no_second_hold_whatever_happens_to_its_record() 
         first.wait().unwrap();
         damage.damage_directory(&state_directory, &backup);
         let second = spawn_command(number, "");
-        super::reversals::add_blocks(&network, 10).await;
+        add_blocks(&network, 10).await;
         let (expected_code, resolutions) = match number {
             2 => (3, vec![]),
             1 | 4 => (

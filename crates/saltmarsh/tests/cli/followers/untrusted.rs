@@ -1,0 +1,80 @@
+//! Clients of a follower that lies, emulated by a proxy or by a validator.
+
+use hyper::Request;
+use hyper::body::Incoming;
+use saltmarsh_api::files::{ClientFile, EndpointEntry, FollowerEntry};
+use saltmarsh_api::paths;
+use saltmarsh_types::ValidatorId;
+use serde_json::json;
+
+use super::PAYEE;
+use crate::outbox::omission::{ProxyResult, forward_request, start_proxy};
+use crate::support::{INITIAL_BALANCE, Network, wait_until};
+
+fn get_api_url(network: &Network) -> String {
+    let validators = network.generated.genesis.validator_set();
+    validators.members()[0].api_url.clone()
+}
+
+/// Writes `follower.toml`, which lists `endpoints` and an untrusted follower at `url`.
+fn write_client_file(network: &Network, url: String, endpoints: Vec<EndpointEntry>) {
+    let mut file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let token_file = Some(network.get_path("operator.token"));
+    (file.endpoints, file.followers) = (endpoints, vec![FollowerEntry { url, token_file }]);
+    file.write(&network.get_path("follower.toml")).unwrap();
+}
+
+/// Refuses the access token of each batch, after it has forwarded the batch if `should_forward`.
+async fn refuse_batch(
+    url: String,
+    request: Request<Incoming>,
+    should_forward: bool,
+) -> ProxyResult {
+    if ![paths::BATCHES, paths::BATCH_STREAM].contains(&request.uri().path()) {
+        return forward_request(url, request, false).await;
+    }
+    if should_forward {
+        forward_request(url, request, false).await?;
+    }
+    let body = json!({"code": "unauthenticated", "message": "unknown token"}).to_string();
+    Ok(hyper::Response::builder().status(401).body(body.into())?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_an_untrusted_follower_has_received_is_not_reported_as_refused() {
+    let network = Network::start(1);
+    let start_server = |should_forward| {
+        let url = get_api_url(&network);
+        start_proxy(move |request| refuse_batch(url.clone(), request, should_forward))
+    };
+    let validator = EndpointEntry {
+        validator: ValidatorId(0),
+        url: Some(start_server(false).await),
+        token_file: Some(network.get_path("operator.token")),
+    };
+    write_client_file(&network, start_server(true).await, vec![validator]);
+    let payment = format!("transfer --from 0 --to {PAYEE} --amount 1 --config follower.toml");
+    let output = network.run_command(&payment);
+    wait_until(|| network.get_balance(PAYEE) == INITIAL_BALANCE + 1);
+    output.assert_result(4, "may have executed");
+}
+
+/// To a client, a validator without a quorum is equal to a follower that keeps a reversed chain.
+#[test]
+fn outbox_takes_no_result_from_an_untrusted_follower_whose_chain_has_ended() {
+    let mut network = Network::generate(4, |spec| spec.parameters.max_clock_skew_ms = 2000);
+    network.start_validators();
+    write_client_file(&network, get_api_url(&network), Vec::new());
+    let payment = format!(
+        "transfer --from 0 --to {PAYEE} --amount 1 --reference INV-1 --config follower.toml"
+    );
+    network.run_command(&payment).assert_result(0, "SETTLED");
+    (1..4).for_each(|index| network.cluster.kill_validator(index));
+    wait_until(|| {
+        let status = network.run_command("status --validator 0 --json");
+        let status: serde_json::Value = serde_json::from_str(&status.stdout).unwrap();
+        status["finalization_age_ms"].as_u64() > Some(3000)
+    });
+    let output = network.run_command(&format!("{payment} --timeout-s 3"));
+    output.assert_result(1, "no recent block");
+}
