@@ -32,7 +32,17 @@ than in a full run. The leader differs between runs, which moves the steady p99 
 | S5-bulk | 1,034; 1,417 | **638**; 1,065 | |
 
 Those were prototypes: every connection was restarted, and all peers were warmed up at once. The gaps after the crash were 594, 668 and 343 ms,
-so part of the last gain is luck.
+so much of the last gain is luck.
+
+The final rules, at commit 8c2cde84, on another such machine:
+
+| Target | p99 | Remarks |
+|---|---|---|
+| S6, as above | 1,221; 1,460; 1,658 | Gaps of 660 to 754 ms. The median block of the next second took 422, 568 and 692 ms to finality, against 760 without a warm-up. |
+| S5-bulk | 745 | Its tail is the step of the load. Later seconds have 410 to 470. |
+| S4 | 6,159; 6,000 (void) | 303,000 and 327,000/s |
+
+So the warm-up's gain is likely, but within the noise of these runs.
 
 What restarts cost elsewhere, with the final rule. Both pairs are void, because the shared machine had a load average of over 100.
 
@@ -50,7 +60,9 @@ The same machine, with restarts. With 16,000 transfers per block, S5-bulk needs 
 | 16,000 | 638; 47 | 7,524; 291,000/s |
 | **32,000** | 637; 24 | 597; 480,000/s |
 
-Both runs of S4 waited over 10 s for the host's CPUs, and the first used twice the CPU time per transfer, so they do not rank the two sizes.
+S4 does not rank the two sizes, because it later failed twice with 32,000 as well. In each failed run, finality rose above 1 s within four seconds of the step,
+while the consensus threads computed for less than half of the time. The CPU time per transfer was 1.4 to 1.8 times that of the good run.
+The cause is not established. The 13 validators probably saturate the machine's cores, or its one disk with about 550 MB/s.
 The profile has 32,000 because that halves the votes and leaves room in the pipeline.
 
 ## Not built

@@ -49,6 +49,27 @@ S10 with 200,000 singles/s offered for 4 s, on a quiet machine, one run each. Bo
 
 The limit is then the leader's batch thread, at 5.1 µs.
 
+The next run on 151 machines also had jemalloc, and 10 instead of 17 blocks per second. The median validator's consensus thread then computed for 22% of the time
+instead of 35%, and its transport thread for about 15%. The median block got 90% of its votes after 121 instead of 151 ms, and was final after 256 instead of 277.
+Two validators with 38 and 53% steal time were last in 95% of the blocks, and one of them stayed in catch-up.
+
+Large messages are now also copied once less in each direction. That gain was not measured.
+
+## Not kept
+
+A shared machine with a load average of 95 to 160, in alternating runs.
+
+- **Fewer block workers.** They wait for a core far longer than they compute, so a descheduled one seemed to delay each block. It is the other way round:
+
+  | Workers | 25,000 singles/s: median finality, ms | A voter's µs per single | Saturated with batches: transfers/s |
+  |---|---|---|---|
+  | 0 | 51; 38; 118 | 13.0; 13.6; 12.0 | 555,000; 277,000; 427,000 |
+  | 1 | 41; 35; 31 | 14.2; 13.4; 12.8 | |
+  | 3 | 44; 31; 29 | 14.4; 13.3; 14.4 | 555,000; 459,000; 437,000 |
+
+- **Encoding in stripes on the workers,** like decoding. A block of 1.8 MB for 151 validators took 2.7 and 3.7 ms instead of 3.3 and 3.9, and small blocks were slower.
+- **No signature checks for a block that is already final.** Not built. It saves a third of a block's work only at a validator that no quorum needs.
+
 ## The allocator
 
 jemalloc keeps freed pages for 10 s, and frees another thread's allocations without a lock. [An earlier run](peak-latency.md#real-processes) of S4 had 4.2 instead of 5.8 µs per
