@@ -19,8 +19,8 @@ Only the chosen options were built.
 | A listed account behind another bank | Refused | Either choice can credit the customer twice or not at all. |
 | pacs.002 | Written beside the CSV results, and replaced whenever it exists | Written instead of them: the other file would keep a rejection that a retry has paid. |
 
-The registration covers the digest. The digest of a file without options is unchanged, and `SM5:RUNO` extends it otherwise.
-So a message that was saved again with other line breaks cannot resume its run. It is refused, and pays nothing.
+The registration's transfer has the message's digest. It was first part of the payments' digest, but then a message and its copy with another `MsgId` were no equal runs, and both paid if they started together.
+A message that was saved again with other line breaks cannot resume its run. It is refused, and pays nothing.
 
 A shared digest shows a payee which of its receipts came from one message. Proving a payment's text discloses the whole message.
 

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use anyhow::{Result, bail, ensure};
 use saltmarsh_client::outbox::{BatchTag, DERIVED_REFERENCE_MARKER};
 use saltmarsh_crypto::{Hasher, hash_parts};
-use saltmarsh_types::{Digest, Encode, NetworkId, ParticipantId, Reference, TransferOptions};
+use saltmarsh_types::{Digest, NetworkId, ParticipantId, Reference};
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
@@ -98,7 +98,8 @@ pub struct RunIdentity {
     pub run_id: RunId,
     /// Derived reference 0.
     pub registration_reference: Reference,
-    /// It covers the payments, but not their order or notes.
+    /// It covers the payments, but not their order, notes or message. Two messages that differ
+    /// only in their IDs are thus equal runs.
     pub payments_digest: Digest,
     /// By row index: the own reference, or else the derived one. All are distinct.
     pub references: Vec<Reference>,
@@ -133,7 +134,7 @@ impl RunIdentity {
         sort_keys.sort_unstable();
 
         let mut references = vec![registration_reference; rows.len()];
-        let (mut hasher, mut options_hasher) = (Hasher::new(), None);
+        let mut hasher = Hasher::new();
         for (sorted_index, (content, reference, time, row_index)) in (1..).zip(sort_keys) {
             references[row_index] =
                 reference.unwrap_or_else(|| derive_reference(&run_key, sorted_index));
@@ -145,21 +146,11 @@ impl RunIdentity {
             hasher.update(reference.map_or(Uuid::nil(), |own| own.0).as_bytes());
             hasher.update(&time.earliest_ms.to_be_bytes());
             hasher.update(&time.latest_ms.to_be_bytes());
-            let options = *rows[row_index].transfer.options;
-            if options != TransferOptions::NONE {
-                let hasher = options_hasher.get_or_insert_with(Hasher::new);
-                hasher.update(&sorted_index.to_be_bytes());
-                hasher.update(&options.to_bytes());
-            }
         }
-        let rows_digest = hasher.finalize();
-        let payments_digest = options_hasher.map_or(rows_digest, |hasher| {
-            hash_parts(&[b"SM5:RUNO", &rows_digest.0, &hasher.finalize().0])
-        });
         Ok(Self {
             run_id,
             registration_reference,
-            payments_digest,
+            payments_digest: hasher.finalize(),
             references,
         })
     }

@@ -11,7 +11,7 @@ use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::{
     Outbox, OutboxError, Payment, PaymentReceipt, PaymentRequest, RecordStatus,
 };
-use saltmarsh_types::Height;
+use saltmarsh_types::{Digest, Height, TransferOptions};
 
 use crate::duplicates::DuplicateSearch;
 use crate::error::{DuplicateRemedy, RunError};
@@ -163,7 +163,10 @@ impl<'a> Run<'a> {
                 payer: account,
                 payee: account,
                 amount: 0,
-                options: Default::default(),
+                options: TransferOptions {
+                    message_digest: self.get_message_digest(),
+                    ..TransferOptions::NONE
+                },
             },
             // It moves no funds, so a retry needs no option.
             rejected_batch_id: previous.map(|found| found.batch_id()),
@@ -210,8 +213,15 @@ impl<'a> Run<'a> {
         Err(RunError::Contention)
     }
 
+    /// All rows of a message have its digest, and so does the registration.
+    fn get_message_digest(&self) -> Option<Digest> {
+        self.rows.file.rows[0].transfer.options.message_digest
+    }
+
     fn adopt_registration(&mut self, registration: PaymentReceipt) -> Result<()> {
-        if registration.batch_tag() != self.rows.identity.digest_tag() {
+        if registration.batch_tag() != self.rows.identity.digest_tag()
+            || registration.payment.options.message_digest != self.get_message_digest()
+        {
             let timestamp_ms = registration.timestamp_ms();
             return Err(RunError::OtherPayments { timestamp_ms });
         }

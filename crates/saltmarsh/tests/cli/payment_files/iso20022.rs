@@ -120,6 +120,21 @@ fn pays_a_message_once_and_reports_it() {
 }
 
 #[test]
+fn copy_with_another_message_id_is_refused_before_the_original_has_paid() {
+    let network = Network::start(1);
+    let pay_message = |id| {
+        write_message(&network, id, &["5000"]);
+        let path = network.get_path("message.xml");
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, text.replace(&format!("<UETR>{UETR}</UETR>"), "")).unwrap();
+        network.run_command(COMMAND)
+    };
+    // Only its registration has settled, as when both commands start together.
+    pay_message("M1").assert_result(3, "rejected");
+    pay_message("M2").assert_result(1, "--allow-duplicate");
+}
+
+#[test]
 fn returns_each_payment_once() {
     let network = Network::start(1);
     let pay_return = |id: &str, original_uetr: &str, amount: &str| {
