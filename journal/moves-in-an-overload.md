@@ -24,12 +24,43 @@ saltmarsh-sim scenario none --batch-size 1 --sdk-clients 200 --client-per-partic
 | Free again after 0.8 s without a delivery | 8,443 | 10,243 | The leader serves a participant's validators in bursts |
 | Free if nothing was delivered since the batch arrived | 1,825 | 1,076 | A client that nobody has declined yet still moves hundreds at once |
 | That, 200 ms after a hedge | 5,246 | 2,299 | |
-| **Eight trials, and each acceptance earns eight; after a decline as in the second row** | 231 | 536 | |
+| Eight trials, and each acceptance earns eight; after a decline as in the second row | 231 | 536 | 1,100 ms after the changes below |
+| **The same with four** | 220 | 331 | |
 
 Every rule that let a whole queue move on one piece of evidence was sometimes wrong. The chosen one asks first.
 `crates/saltmarsh-dispatch/src/moves.rs` has it. The losers' code was not kept.
 
 Refusing sooner was rejected on paper. The queue would have to be cut 0.2 s after the load rises, when an overload looks like any tenfold step.
+
+## Draining a backlog
+
+After a failure of 151 real validators, the last clients drained at 5,000 to 10,000/s on an idle chain, in a sawtooth of about a second. Two limits held each other down.
+The retries doubled until a whole round was declined, and then restarted from eight. Those rounds kept the validator saturated, so it admitted only what it had recently carried.
+
+Three simulated clients had a backlog from 13 s of CPU contention. The table has the longest latency in the second after it, and the requests per batch of the overload above.
+The simulator accepts a batch at once, while a stream confirms every 100 ms, so it understates the sawtooth.
+
+| Variant | Latency, ms | Requests per batch |
+|---|---|---|
+| Before | 3,665 | 1.85 |
+| **A saturated validator admits its whole credit after a block has drained it** | 3,381 | |
+| Each execution earns a retry | 2,537 | |
+| Both | 2,387 | 2.19 |
+| Both, but only a retry's execution | 2,346 | 2.00 |
+| **Both, but only a retry's timely execution** | 3,297 | 1.80 |
+
+The last row adds no request to an overload. It gains where the chain is idle: with validators that decline twice a second, a dispatcher delivers 1,078 instead of 152 batches in 4 s.
+
+## Real processes
+
+No run met the targets, and only one was valid. Each had 13 emulated validators and 8 s of overload, at commit a2c12eb5, before the changes for draining.
+The machine's cores waited for 13 to 14% of their time, and the batches already had a growing backlog at a quarter of the peak.
+
+| Links, offered/s | Goodput/s | Refusal p50; p99, ms | Smallest quarter's p99 | Failed terms | Generator delay p99 |
+|---|---|---|---|---|---|
+| 100 Mbit/s, 11,000 singles | 4,074 | 9; 735 | 1,852 | 2 | 4 |
+| 1 Gbit/s, 70,000 singles | 12,221 | 5,646; 12,575 | 7,603 | 4 | 3,229 |
+| 1 Gbit/s, 1,200,000 in batches | 153,608 | 2,898; 23,826 | 8,424 | 0 | 1,007 |
 
 ## Open
 

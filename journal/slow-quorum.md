@@ -17,7 +17,7 @@ Reading the code showed a fourth. Only a vote measured the window, and a restart
 ## Wrong guesses
 
 - *The forwarding credit collapses after a stall.* Nearly every block had exactly its budget, so the leader never lacked batches.
-  In the simulator, a backlog of 15 s also drains at the links' rate from the second after the CPU contention ends. The credit is unchanged.
+  The limits of the ingress mattered only later, [for the last clients' backlogs](moves-in-an-overload.md#draining-a-backlog).
 - *Clients stay with a validator that is behind.* The validators with the most refusals were not behind. With four of 31 validators on a quarter of a core,
   the simulated clients changed their primary, and no batch took over 3.1 s. A validator in catch-up already reports that it is not ready.
   One that only lacks CPU time has not read its peers' heights yet. No signal was added.
@@ -42,7 +42,13 @@ The two fixes were not measured by themselves. Three blocks were not chosen, bec
 An empty block permits a pause of 400 ms, but the service rule of release 0.4.0 takes it for censorship: eight terms failed in that overload without an exemption.
 A flag for a long delay, which stopped early proposals, gained nothing. The code of these variants was not kept.
 
-Early proposals are now also 0.66 ms apart per validator. That makes 10 blocks/s instead of 17 with 151, and adds about 40 ms to the p99 by calculation. No simulation ran at that size.
+Early proposals are now also 0.66 ms apart per validator. That makes 10 blocks/s instead of 17 with 151, and adds about 40 ms to the p99 by calculation.
+
+## On real machines
+
+Commit 3b932578 has this change, a transport thread and another allocator, so the run does not separate them. With 151 validators on a machine each,
+the peak had ten blocks/s. After a third of them crashed and returned, a backlog drained at 45,000 to 70,000/s, where the earlier build had reached 40,000 in its best second.
+While the slowest machine was needed, goodput was still below 6,000/s, and most blocks had 32 KiB.
 
 ## Open
 

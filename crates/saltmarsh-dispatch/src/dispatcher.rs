@@ -252,7 +252,7 @@ impl Dispatcher {
         };
         attempt.is_accepted = true;
         let sent_at = attempt.sent_at;
-        if std::mem::take(&mut attempt.is_retry) {
+        if attempt.is_retry {
             self.retries.record_acceptance();
         }
         if attempt.earns_moves {
@@ -271,6 +271,7 @@ impl Dispatcher {
     }
 
     pub fn handle_answer(&mut self, now: Time, id: AttemptId, answer: Answer) {
+        let timely_latency = self.get_timely_latency();
         let Some(submission) = self.submissions.get_mut(&id.submission) else {
             return;
         };
@@ -287,7 +288,11 @@ impl Dispatcher {
         attempt.excluded_until = retry_delay.map_or(Time::ZERO, |delay| now.saturating_add(delay));
         let is_retry = attempt.is_retry;
         if is_retry && matches!(answer, Answer::Executed { .. } | Answer::Reported { .. }) {
-            self.retries.record_acceptance();
+            match attempt.is_accepted {
+                true if attempt.sent_at + timely_latency < now => {}
+                true => self.retries.record_timely_execution(),
+                false => self.retries.record_acceptance(),
+            }
         }
         let is_relied_on = match submission.position {
             Position::Queued(validator, _) => validator == id.validator,

@@ -7,7 +7,7 @@
 //! - **C2 Limit.** A batch has at most two attempts in any second. Only the confirmation of a
 //!   refusal or an expiry, which needs f + 1 validators, is exempt.
 //! - **C3 Retry budget.** A validator that declines a batch gets no retry for the time that it
-//!   states, and new batches prefer a backup. Each retry costs a token, and earns two if it is accepted.
+//!   states, and new batches prefer a backup. Each retry costs a token, earns two if it is accepted, and one if it is timely.
 //! - **C4 Hedge.** If a validator is silent, or has stopped delivering batches, two further attempts
 //!   test other validators, and new batches prefer a backup. Hedges are limited per client, whatever its backlog.
 //! - **C5 Failover.** Pending batches leave a validator only if it fails, if it is silent while

@@ -14,8 +14,8 @@ use crate::Time;
 pub(crate) const DECLINE_LIFETIME: Duration = Duration::from_secs(3);
 /// The moves that need no earned token.
 const TRIAL_LIMIT: RateLimit = RateLimit::new(8, 8);
-/// A backlog of 4,000 batches moves in four round trips.
-const TOKENS_PER_SUCCESS: usize = 8;
+/// A backlog of 2,700 batches moves in five round trips.
+const TOKENS_PER_SUCCESS: usize = 4;
 
 pub(crate) struct MoveBudget {
     overloaded_until: Time,

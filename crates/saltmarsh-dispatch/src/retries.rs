@@ -2,6 +2,7 @@
 //!
 //! A retry costs one token and an accepted one earns two. So retries double with each round trip while
 //! validators accept them, and in an overload they add no more declined requests than accepted ones.
+//! A timely execution shows that the overload has ended. It earns one more, so that a round of declines does not restart the doubling.
 
 use std::collections::BTreeSet;
 
@@ -43,6 +44,10 @@ impl RetryQueue {
     pub fn record_acceptance(&mut self) {
         let max_count = self.submissions.len() + MIN_RETRY_RATE.burst as usize;
         self.earned_token_count = max_count.min(self.earned_token_count + TOKENS_PER_ACCEPTANCE);
+    }
+
+    pub fn record_timely_execution(&mut self) {
+        self.earned_token_count += usize::from(self.earned_token_count < self.submissions.len());
     }
 
     /// Returns the next submission, and when the budget permits its retry.

@@ -481,6 +481,28 @@ fn retries_do_not_grow_with_the_backlog_and_drain_it_when_validators_accept_agai
     assert_eq!(fixture.latencies_ms.len(), 2000);
 }
 
+/// Each period of acceptance lasts for four round trips.
+#[test]
+fn retries_keep_growing_although_validators_decline_a_round_of_them_twice_a_second() {
+    let mut fixture = Fixture::start(0);
+    let declines =
+        BTreeMap::from_iter((0..VALIDATOR_COUNT).map(|id| (ValidatorId(id), Fault::Decline)));
+    fixture.faults = declines.clone();
+    fixture.submit_batches(2000, 1);
+    fixture.local_delay_ms = 80;
+    for _ in 0..8 {
+        fixture.faults.clear();
+        fixture.advance_time(330);
+        fixture.faults = declines.clone();
+        fixture.advance_time(170);
+    }
+    assert!(
+        fixture.latencies_ms.len() > 800,
+        "{}",
+        fixture.latencies_ms.len()
+    );
+}
+
 #[test]
 fn batches_in_the_moving_queue_of_a_validator_are_not_sent_again() {
     let mut fixture = Fixture::start(0);

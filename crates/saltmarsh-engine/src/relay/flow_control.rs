@@ -35,6 +35,8 @@ pub(super) struct FlowControl {
     /// Whether the latest block omitted a batch that the leader should have received from here.
     has_leader_backlog: bool,
     load: Load,
+    /// For this long, the leader counts as having room, because a block has left little pending.
+    remaining_room_time: Duration,
     /// Until then, a backlog may be that of a handover, and causes no saturation.
     drain_deadline: Duration,
 }
@@ -82,6 +84,10 @@ impl FlowControl {
         let (limit, duration) = (self.get_sustained_credit(limits), limits.averaging_time());
         let saturated = Load::Saturated(now + 2 * duration);
         let elapsed = std::mem::take(&mut self.unrecorded_time);
+        self.remaining_room_time = match pending_cost <= limit / 4 {
+            true => limits.base_timeout / 2,
+            false => self.remaining_room_time.saturating_sub(elapsed),
+        };
         self.load = match self.load {
             Load::Saturated(_) if pending_cost > limit / 2 => saturated,
             Load::Saturated(end) if now < end => self.load,
@@ -104,8 +110,7 @@ impl FlowControl {
 
     /// Returns the cost of pending batches above which clients are refused, if the network is saturated.
     pub fn get_ingress_limit(&self, limits: RelayLimits) -> Option<usize> {
-        self.is_saturated()
-            .then(|| self.get_sustained_credit(limits))
+        self.is_saturated().then(|| self.get_credit(limits))
     }
 
     fn get_sustained_credit(&self, limits: RelayLimits) -> usize {
@@ -114,7 +119,8 @@ impl FlowControl {
 
     /// Returns the cost of the forwarded batches that may wait for a block.
     pub fn get_credit(&self, limits: RelayLimits) -> usize {
-        if self.has_leader_backlog || self.is_saturated() {
+        // Clients that repeat a backlog keep this validator saturated after the overload has ended.
+        if self.has_leader_backlog || (self.is_saturated() && self.remaining_room_time.is_zero()) {
             return self.get_sustained_credit(limits);
         }
         let initial_credit =

@@ -66,6 +66,35 @@ fn overload_refuses_only_the_heavy_participant_and_only_while_it_lasts() {
 }
 
 #[test]
+fn saturated_validator_admits_a_multiple_of_its_limit_once_blocks_have_drained_it() {
+    let mut network = Network::new(16);
+    let submit_until_refusal = |network: &mut Network| {
+        let mut count = 0;
+        while count < 110 && !is_refused(network, 0) {
+            network.submit_batch(INGRESS, 0, 1000);
+            count += 1;
+        }
+        count
+    };
+    for _ in 0..40 {
+        for _ in 0..8 {
+            if !is_refused(&mut network, 0) {
+                network.submit_batch(INGRESS, 0, 1000);
+            }
+        }
+        network.propose_honestly(100);
+    }
+    submit_until_refusal(&mut network);
+    let limit_count = count_held_batches(&network, INGRESS);
+    assert!(limit_count < 60, "{limit_count}");
+    while count_held_batches(&network, INGRESS) > 0 {
+        network.propose_honestly(100);
+    }
+    let count = submit_until_refusal(&mut network);
+    assert!(count > 2 * limit_count, "{count}, after {limit_count}");
+}
+
+#[test]
 fn backlog_of_a_failed_leader_causes_no_refusal_and_reaches_its_successor_in_parts() {
     let mut network = Network::new(16);
     network.propose_honestly(400);
