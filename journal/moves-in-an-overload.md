@@ -64,6 +64,8 @@ The machine's cores waited for 13 to 14% of their time, and the batches already 
 
 ## Open
 
+- With the later [queue delay](queue-delay.md), three seeds have a refusal p99 of 220, 220 and 1,989 ms, and the smallest quarter's p99 is 1,491, 1,417 and 874.
+  In the last, one client had 563 moves refused at one validator within a second.
 - With batches of 40 transfers, the refusal p99 is still 5,047 ms. Small batches of a heavy participant are timely, and so earn moves.
-- The smallest quarter's p99 is 1,581 ms with singles and 2,391 in batches. Both runs include a change of leader at the start of the overload.
+- In those batches, the smallest quarter's p99 was 2,391 ms, with a change of leader at the start of the overload.
 - A faulty primary that delivers a few batches and declines others keeps a backlog until 3 s after the last decline, unless newer batches earn its moves. No test has that.

@@ -47,7 +47,7 @@ Early proposals are now also 0.66 ms apart per validator. That makes 10 blocks/s
 ## On real machines
 
 Commit 3b932578 has this change, a transport thread and another allocator, so the run does not separate them. With 151 validators on a machine each,
-the peak had ten blocks/s. After a third of them crashed and returned, a backlog drained at 45,000 to 70,000/s, where the earlier build had reached 40,000 in its best second.
+the peak had ten blocks/s. After a third of them crashed and returned, a backlog drained at 45,000 to 70,000/s for seven seconds, where the earlier build had reached 40,000 in its best second.
 While the slowest machine was needed, goodput was still below 6,000/s, and most blocks had 32 KiB.
 
 ## Open

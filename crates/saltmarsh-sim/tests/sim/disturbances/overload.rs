@@ -180,14 +180,23 @@ fn leader_change_at_the_peak_causes_no_backlog_although_the_quorum_needs_slow_vo
     assert_eq!(report.load.sdk.unwrap().refusal_count, 0);
 }
 
-/// The links carry about 6,000 single transfers per second.
+#[test]
+fn twofold_overload_refuses_sdk_clients_on_arrival_and_keeps_the_goodput() {
+    check_twofold_overload(0);
+}
+
 #[test]
 #[should_panic(expected = "refusals are late")]
-fn twofold_overload_refuses_sdk_clients_on_arrival_and_keeps_the_goodput() {
-    let report = run_scenario(
+fn twofold_overload_refuses_sdk_clients_on_arrival_while_a_backlog_moves() {
+    check_twofold_overload(2);
+}
+
+/// The links carry about 6,000 single transfers per second.
+fn check_twofold_overload(seed: u64) {
+    let report = run_scenario(&format!(
         "none --protocol-version 5 --batch-size 1 --sdk-clients 200 --client-per-participant \
-        --low-load-s 1 --transfers-per-s 12000 --peak-end-s 11 --duration-s 20",
-    );
+        --low-load-s 1 --transfers-per-s 12000 --peak-end-s 11 --duration-s 20 --seed {seed}"
+    ));
     let sdk = report.load.sdk.as_ref().unwrap();
     assert!(sdk.refusal_count > 10_000, "{report}");
     assert!(sdk.get_requests_per_batch() < 2.0, "{report}");
