@@ -110,13 +110,19 @@ impl Services {
             .insert(peer, round_trip);
     }
 
+    pub(crate) fn get_round_trips(&self) -> BTreeMap<ValidatorId, Duration> {
+        self.relay_channel.lock().round_trips.clone()
+    }
+
     /// Whether the validator must step after an insertion into the mempool: a leader that holds a
     /// full block proposes before its interval ends.
     pub fn is_leader_with_full_block(&self) -> bool {
+        self.is_leader() && self.mempool.has_full_block_at_tip(MIN_FULL_BUDGET_BYTES)
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
         let leader = self.relay_channel.lock().leader;
-        leader.is_some()
-            && leader == self.own_id
-            && self.mempool.has_full_block_at_tip(MIN_FULL_BUDGET_BYTES)
+        leader.is_some() && leader == self.own_id
     }
 
     /// Returns the latest claim of every connected peer, members of other epochs included.

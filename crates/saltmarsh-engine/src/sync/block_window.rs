@@ -21,6 +21,8 @@ pub(super) struct BlockWindow {
     downloaded: BTreeMap<Height, Vec<Arc<ExecutedBlock>>>,
     /// The mean block size of the latest response.
     block_size_bytes: Option<u64>,
+    /// The height after the window, as of the latest plan.
+    unplanned_height: Height,
 }
 
 fn get_size_bytes(blocks: &[Arc<ExecutedBlock>]) -> usize {
@@ -28,6 +30,17 @@ fn get_size_bytes(blocks: &[Arc<ExecutedBlock>]) -> usize {
         .iter()
         .map(|block| HEADER_BYTES + block.get_body_bytes())
         .sum()
+}
+
+/// Estimates the mean size of the blocks above `tip`, from their number of transfers and the size
+/// of those in `anchor`. A singly signed transfer is 15 times the typical size.
+fn estimate_block_bytes(tip: &Header, anchor: &Header) -> u64 {
+    let transfer_count = (anchor.total_transfer_count).saturating_sub(tip.total_transfer_count);
+    let transfer_bytes = anchor.payload_size.checked_div(anchor.receipt_count);
+    let payload_bytes = transfer_bytes.map_or(estimate_payload_bytes(tip, anchor), |size_bytes| {
+        transfer_count.saturating_mul(size_bytes.into())
+    });
+    HEADER_BYTES as u64 + payload_bytes / anchor.height.0.saturating_sub(tip.height.0).max(1)
 }
 
 /// Returns the task that downloads a prefix of `first_height..=last_height`.
@@ -89,13 +102,18 @@ impl BlockWindow {
         self.block_size_bytes.unwrap_or(0) * (heights.end().next().0 - heights.start().0)
     }
 
-    /// Removes the blocks of one import, which start at `first_height`.
+    /// Whether each block up to `height` is requested, downloaded or imported.
+    pub fn has_planned(&self, height: Height) -> bool {
+        self.unplanned_height > height
+    }
+
+    /// Removes the blocks of one import, which are a prefix of `heights`.
     pub fn take_blocks(
         &mut self,
         config: &SyncConfig,
-        first_height: Height,
+        heights: RangeInclusive<Height>,
     ) -> Vec<Arc<ExecutedBlock>> {
-        let mut blocks = Vec::new();
+        let (first_height, mut blocks) = (*heights.start(), Vec::new());
         while blocks.len() < config.max_range_blocks as usize
             && get_size_bytes(&blocks) < config.max_import_bytes
         {
@@ -114,11 +132,17 @@ impl BlockWindow {
                     .filter(|block| block.header.height >= next_height),
             );
         }
+        let later_blocks = blocks
+            .split_off(blocks.partition_point(|block| heights.contains(&block.header.height)));
+        if let Some(block) = later_blocks.first() {
+            self.downloaded.insert(block.header.height, later_blocks);
+        }
         blocks
     }
 
-    /// Moves the window to the first `window_size` ranges of `heights`, and returns a task for each
-    /// of them that is not downloaded. `tip` and `anchor` give the first estimate of a block's size.
+    /// Moves the window to the start of `heights`, and returns a task for each of the first
+    /// `window_size` ranges that are not downloaded. `tip` and `anchor` give the first estimate of a
+    /// block's size.
     pub fn plan_tasks(
         &mut self,
         config: &SyncConfig,
@@ -129,16 +153,13 @@ impl BlockWindow {
         anchor: &Header,
     ) -> Vec<Task> {
         let (mut next_height, max_height) = heights.into_inner();
-        let block_size_bytes = self.block_size_bytes.unwrap_or_else(|| {
-            let block_count = anchor.height.0.saturating_sub(tip.height.0).max(1);
-            HEADER_BYTES as u64 + estimate_payload_bytes(tip, anchor) / block_count
-        });
+        let block_size_bytes =
+            (self.block_size_bytes).unwrap_or_else(|| estimate_block_bytes(tip, anchor));
         let block_count = u64::from(rate.range_bytes())
             .div_ceil(block_size_bytes)
             .clamp(1, config.max_range_blocks.into());
-        let max_window_size = rate
-            .get_max_window_size(block_count * block_size_bytes)
-            .min(config.max_window_size);
+        let (max_task_count, max_range_count) =
+            rate.get_window_limits(block_count, block_size_bytes);
         // With a margin, blocks that are larger than expected do not split a range.
         let task_config = SyncConfig {
             max_range_bytes: 2 * rate.range_bytes() - config.max_range_bytes,
@@ -150,8 +171,8 @@ impl BlockWindow {
             mem::take(&mut self.downloaded),
         );
         let mut tasks = Vec::new();
-        for _ in 0..window_size.min(max_window_size) {
-            if next_height > max_height {
+        for _ in 0..max_range_count {
+            if next_height > max_height || tasks.len() >= window_size.min(max_task_count) {
                 break;
             }
             if let Some((&first_height, blocks)) = downloaded.range_mut(..=next_height).next_back()
@@ -192,11 +213,12 @@ impl BlockWindow {
             ));
             next_height = last_height.next();
         }
+        self.unplanned_height = next_height;
         // The window shrinks on a slow link, and a partial response splits its range. Neither must
         // discard what that link has already carried.
         let later_ranges = downloaded.split_off(&next_height).into_iter();
         self.downloaded
-            .extend(later_ranges.take(max_window_size.saturating_sub(self.downloaded.len())));
+            .extend(later_ranges.take(max_range_count.saturating_sub(self.downloaded.len())));
         self.requested
             .extend(requested.range(next_height..).take(config.max_window_size));
         tasks

@@ -26,6 +26,8 @@ const SMALL_REQUEST_BURST: usize = 4;
 const UPLOAD_BURST_BYTES: u64 = 64 << 10;
 /// Bounds the headers that one step reads. Further blocks are assumed to be of the mean size.
 const MAX_MEASURED_BLOCKS: u64 = 2048;
+/// The chain's rate is the mean of this many blocks.
+const RATE_SAMPLE_BLOCKS: usize = 32;
 const REMEMBERED_RESPONSE_COUNT: usize = 64;
 /// If every peer repeats its requests, all of them together get the shared rate divided by this.
 const REPETITION_DIVISOR: u64 = 4;
@@ -69,6 +71,9 @@ pub(super) struct Budget {
     peers: BTreeMap<ValidatorId, PeerBudget>,
     /// The link's measured capacity beyond `upload_bytes_per_second`.
     pub spare_bytes_per_second: u64,
+    min_spare_bytes_per_second: u64,
+    /// The timestamp and size of the latest measured blocks.
+    rate_samples: VecDeque<(u64, u64)>,
     /// Whether the limits are the network's, of which each validator enforces its share.
     pub is_divided: bool,
     uploaded_bytes: TokenBucket,
@@ -90,6 +95,8 @@ impl Budget {
             config,
             peers: BTreeMap::new(),
             spare_bytes_per_second: 0,
+            min_spare_bytes_per_second: 0,
+            rate_samples: VecDeque::new(),
             is_divided: true,
             uploaded_bytes: TokenBucket::default(),
             shared_bytes: TokenBucket::default(),
@@ -106,6 +113,37 @@ impl Budget {
         if self.is_divided {
             self.server_count = (step.validators.validator_count() as u64 - 1).max(1);
         }
+        self.measure_new_blocks(step)?;
+        // A link must carry a leader's three copies of each block, and the others send little more
+        // than one. Followers get no part of that reserve.
+        let has_reserve = self.is_divided && !step.services.is_leader();
+        let limits = self.config.server;
+        self.min_spare_bytes_per_second = (self.compute_chain_rate(step) * u64::from(has_reserve))
+            .saturating_sub(limits.upload_bytes_per_second)
+            .min(limits.max_spare_bytes_per_second);
+        Ok(())
+    }
+
+    /// Returns the bytes per second of the latest blocks. A leader's timestamps can only lower it.
+    fn compute_chain_rate(&self, step: &Step) -> u64 {
+        let first_timestamp_ms = self.rate_samples.front().map_or(0, |sample| sample.0);
+        let min_duration_ms =
+            RATE_SAMPLE_BLOCKS as u64 * step.validators.parameters().block_interval_ms;
+        let duration_ms = (step.tip.timestamp_ms.saturating_sub(first_timestamp_ms))
+            .max(min_duration_ms)
+            .max(1);
+        1000 * self.rate_samples.iter().map(|sample| sample.1).sum::<u64>() / duration_ms
+    }
+
+    pub fn min_spare_bytes_per_second(&self) -> u64 {
+        self.min_spare_bytes_per_second
+    }
+
+    fn get_spare_rate(&self) -> u64 {
+        (self.spare_bytes_per_second).max(self.min_spare_bytes_per_second)
+    }
+
+    fn measure_new_blocks(&mut self, step: &Step) -> Result<()> {
         let (tip_height, checkpoint_height) = (step.tip.height, step.tip.checkpoint_height);
         if tip_height <= self.measured_height {
             return Ok(());
@@ -115,8 +153,13 @@ impl Budget {
             .max(tip_height.0.saturating_sub(MAX_MEASURED_BLOCKS));
         for height in (start_height.max(self.measured_height.0) + 1..=tip_height.0).map(Height) {
             let header = step.services.block_store.get_header(height)?.into_option();
-            let size_bytes =
-                HEADER_BYTES as u64 + header.map_or(0, |header| header.payload_size.into());
+            let (timestamp_ms, payload_size) =
+                header.map_or((0, 0), |header| (header.timestamp_ms, header.payload_size));
+            let size_bytes = HEADER_BYTES as u64 + u64::from(payload_size);
+            if self.rate_samples.len() == RATE_SAMPLE_BLOCKS {
+                self.rate_samples.pop_front();
+            }
+            self.rate_samples.push_back((timestamp_ms, size_bytes));
             self.grown_bytes += size_bytes;
             self.recent_blocks.push_back((height, size_bytes));
         }
@@ -135,13 +178,18 @@ impl Budget {
     /// [`TARGET_RESPONSE_TIME`], so that other requesters are answered within that time too.
     pub fn get_max_range_bytes(&self) -> u32 {
         let min_bytes = self.config.max_range_bytes;
-        let spare_bytes = self.spare_bytes_per_second as f64 * TARGET_RESPONSE_TIME.as_secs_f64();
+        let spare_bytes = self.get_spare_rate() as f64 * TARGET_RESPONSE_TIME.as_secs_f64();
         ((spare_bytes / 2.0) as u32).clamp(min_bytes, min_bytes * MAX_RANGE_FACTOR)
+    }
+
+    /// Returns the bytes per second of all responses together.
+    pub fn get_upload_rate(&self) -> u64 {
+        self.config.server.upload_bytes_per_second + self.get_spare_rate()
     }
 
     /// Returns the time from which the upload rate allows another response, if that is after `now`.
     pub fn poll_upload_delay(&mut self, now: Duration) -> Option<Duration> {
-        let rate = self.config.server.upload_bytes_per_second + self.spare_bytes_per_second;
+        let rate = self.get_upload_rate();
         self.uploaded_bytes
             .set_limit(RateLimit::new(rate, UPLOAD_BURST_BYTES), now)
             .get_refill_time(1, now)
@@ -194,7 +242,7 @@ impl Budget {
             return Ok(Account::Guaranteed);
         };
         let shared_rate = limits.shared_bytes_per_second
-            + self.spare_bytes_per_second * limits.shared_spare_percent / 100;
+            + self.get_spare_rate() * limits.shared_spare_percent / 100;
         match get_refill_time(&mut self.shared_bytes, shared_rate) {
             Some(shared_at) => Err(shared_at.min(guaranteed_at)),
             None => Ok(Account::Shared),

@@ -38,6 +38,9 @@ struct Download {
     abandoned_snapshot_count: u32,
     /// The last finalization of the tip's epoch, if the target is in a later one.
     epoch_end: Option<Arc<Finalization>>,
+    /// The target that a renewal has replaced, until its block is queued for import. The tip
+    /// therefore gets a finalization even if it never reaches the latest target.
+    previous_target: Option<Arc<Finalization>>,
     progressed_at: Duration,
     /// Whether `stall_timeout` has ever passed without progress.
     has_stalled: bool,
@@ -182,7 +185,10 @@ impl CatchUp {
         }
         if let Some(download) = &mut self.download {
             if std::mem::take(&mut download.accepts_lower_target) {
-                self.target = None;
+                (self.target, download.previous_target) = (None, None);
+            }
+            if download.previous_target.is_none() && next_validators.is_none() {
+                download.previous_target = self.target.clone();
             }
             download.needs_newer_target &= next_validators.is_some();
             if next_validators.is_some() {
@@ -261,6 +267,7 @@ impl CatchUp {
             {
                 tasks = self.advance_download(step, requester, &mut download)?;
             }
+            needs_target |= self.should_renew_target(step, &download);
             self.download = Some(download);
         } else if self.download.take().is_some() {
             tracing::info!(height = step.tip.height.0, "catch-up reached its target");
@@ -292,6 +299,14 @@ impl CatchUp {
         self.target
             .as_ref()
             .map_or(step.tip.height, |target| target.header.height)
+    }
+
+    /// Whether the window is about to drain while f + 1 peers are well beyond the target.
+    fn should_renew_target(&self, step: &Step, download: &Download) -> bool {
+        let height = self.get_target_height(step);
+        download.previous_target.is_none()
+            && download.window.has_planned(height)
+            && step.credible_height.0 > height.0 + self.config.max_lag_blocks
     }
 
     /// Whether a peer claims a useful height below the target, while at most f claim the target.
@@ -423,7 +438,7 @@ impl CatchUp {
         if (download.snapshot.is_none() || download.has_stalled)
             && let Some(anchor) = self.find_epoch_target(step, download)?
         {
-            self.emit_block_imports(step, &mut download.window, &anchor);
+            self.emit_block_imports(step, download, &anchor);
             let next_height = self.queued_height.next();
             tasks.extend(download.window.plan_tasks(
                 &self.config,
@@ -579,7 +594,7 @@ impl CatchUp {
     fn emit_block_imports(
         &mut self,
         step: &mut Step,
-        window: &mut BlockWindow,
+        download: &mut Download,
         anchor: &Arc<Finalization>,
     ) {
         if step.pending_import_count == 0 {
@@ -591,14 +606,19 @@ impl CatchUp {
                 return self.emit_import(step, anchor.header.height, content);
             }
         }
-        while self.permits.get_pending_count() < MAX_PENDING_IMPORTS {
-            let mut blocks = window.take_blocks(&self.config, self.queued_height.next());
-            // A range that was requested for a higher, replaced target may extend past `anchor`.
-            blocks.retain(|block| block.header.height <= anchor.header.height);
+        loop {
+            let heights = self.queued_height.next()..anchor.header.height;
+            (download.previous_target).take_if(|target| !heights.contains(&target.header.height));
+            if self.permits.get_pending_count() >= MAX_PENDING_IMPORTS {
+                break;
+            }
+            let end = download.previous_target.as_ref().unwrap_or(anchor);
+            let heights = heights.start..=end.header.height;
+            let blocks = download.window.take_blocks(&self.config, heights);
             let Some(height) = blocks.last().map(|block| block.header.height) else {
                 break;
             };
-            let finalization = (height == anchor.header.height).then(|| anchor.clone());
+            let finalization = (height == end.header.height).then(|| end.clone());
             self.emit_import(step, height, ImportContent::Blocks(blocks, finalization));
         }
     }

@@ -32,7 +32,7 @@ pub struct SyncConfig {
     pub max_range_bytes: u32,
     /// Largest number of blocks in a range; at most [`MAX_RANGE_BLOCKS`](super::MAX_RANGE_BLOCKS).
     pub max_range_blocks: u32,
-    /// Largest number of ranges or snapshot chunks that are being downloaded or await their import.
+    /// Largest number of ranges or snapshot chunks that are being downloaded.
     pub max_window_size: usize,
     /// An import ends with the range that reaches this size or `max_range_blocks`.
     pub max_import_bytes: usize,
@@ -91,7 +91,7 @@ impl Default for SyncConfig {
             max_range_bytes: 512 << 10,
             max_range_blocks: 2048,
             max_window_size: 32,
-            max_import_bytes: 3 << 20,
+            max_import_bytes: 8 << 20,
             min_hedge_delay: Duration::from_millis(250),
             request_timeout: Duration::from_secs(10),
             retransmission_interval: Duration::from_millis(500),

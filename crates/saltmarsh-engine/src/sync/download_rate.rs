@@ -7,8 +7,12 @@ use super::SyncConfig;
 use super::config::{MAX_RANGE_FACTOR, TARGET_RESPONSE_TIME};
 
 const MEASURED_DURATION: Duration = Duration::from_secs(1);
-/// The ranges of one window hold at most this many of the smallest windows' bytes.
-const MAX_WINDOW_FACTOR: u32 = 4;
+/// The requested ranges hold at most this many of the smallest windows' bytes. With their repetitions,
+/// they must fit the lane's `max_buffered_bytes`.
+const MAX_WINDOW_FACTOR: u32 = 3;
+/// Ranges that await an earlier one raise a window's count by at most this factor. They raise its
+/// bytes only if the blocks are large.
+const BUFFER_FACTOR: usize = 3;
 
 pub(super) struct DownloadRate {
     config: SyncConfig,
@@ -55,10 +59,20 @@ impl DownloadRate {
             .clamp(min_bytes, min_bytes * MAX_RANGE_FACTOR);
     }
 
-    /// Returns the number of ranges of `size_bytes` that bounds the memory of a window.
-    pub fn get_max_window_size(&self, size_bytes: u64) -> usize {
-        let max_bytes = u64::from(self.config.max_range_bytes * MAX_WINDOW_FACTOR)
-            * self.config.max_window_size as u64;
-        (max_bytes / size_bytes.max(1)).max(2) as usize
+    /// Returns how many ranges of `block_count` blocks of `block_bytes` may be requested at a time,
+    /// and how many may be requested or await their import.
+    pub fn get_window_limits(&self, block_count: u64, block_bytes: u64) -> (usize, usize) {
+        let window_size = self.config.max_window_size;
+        let requested_bytes =
+            u64::from(self.config.max_range_bytes * MAX_WINDOW_FACTOR) * window_size as u64;
+        let max_count = BUFFER_FACTOR * window_size;
+        let total_bytes = (max_count as u64 * block_bytes)
+            .clamp(requested_bytes, BUFFER_FACTOR as u64 * requested_bytes);
+        let count_ranges =
+            |bytes: u64| (bytes / (block_count * block_bytes).max(1)).max(2) as usize;
+        (
+            count_ranges(requested_bytes).min(window_size),
+            count_ranges(total_bytes).min(max_count),
+        )
     }
 }

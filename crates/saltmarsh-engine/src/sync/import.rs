@@ -25,6 +25,14 @@ impl Import {
     pub fn is_snapshot(&self) -> bool {
         matches!(self.content, ImportContent::Snapshot(..))
     }
+
+    #[cfg(test)]
+    pub(super) fn count_blocks(&self) -> usize {
+        match &self.content {
+            ImportContent::Blocks(blocks, _) => blocks.len(),
+            ImportContent::Snapshot(..) => 0,
+        }
+    }
 }
 
 /// Counts the imports that are neither applied nor dropped.

@@ -280,6 +280,11 @@ impl Synchronizer {
         self.server.budget.spare_bytes_per_second = bytes_per_second;
     }
 
+    /// Returns the rate beyond `upload_bytes_per_second` that the link has to spare without a measurement.
+    pub fn get_min_spare_upload_rate(&self) -> u64 {
+        self.server.budget.min_spare_bytes_per_second()
+    }
+
     /// While `is_low` holds, backfill downloads only the payloads that the ledger needs.
     pub fn set_low_disk_space(&mut self, is_low: bool) {
         if !mem::replace(&mut self.backfill.is_disk_space_low, is_low) && is_low {
@@ -412,3 +417,6 @@ fn store_finalization(
     }
     services.block_store.backfill_finalization(finalization)
 }
+
+#[cfg(test)]
+mod tests;

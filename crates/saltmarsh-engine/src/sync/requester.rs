@@ -24,6 +24,8 @@ const INITIAL_WINDOW_SIZE: usize = 8;
 /// Slow responses shrink the window no further, so that one slow peer does not idle the link.
 const MIN_WINDOW_SIZE: usize = 2;
 const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
+/// Round trips within one such step count as equal, which spreads the requests over a region.
+const ROUND_TRIP_STEP_MS: u128 = 30;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Largest number of peers that one hedge of a target request adds.
 const MAX_TARGET_FANOUT: usize = 16;
@@ -123,6 +125,8 @@ struct Outstanding {
     retransmission_count: u32,
     /// Whether another peer has answered an equivalent request.
     is_superseded: bool,
+    /// The number of answered downloads that were sent no earlier than this request.
+    overtaking_count: usize,
 }
 
 /// One peer's results for one purpose.
@@ -384,10 +388,14 @@ impl Requester {
             .keys()
             .filter_map(|peer| Some((*peer, *self.response_times.get(peer)?)));
         let credible_time = find_credible_member_claim(peer_times, &step.latest_validators);
+        let median = self.get_median_response_time().unwrap_or(default_time);
+        median.min(credible_time.max(default_time))
+    }
+
+    fn get_median_response_time(&self) -> Option<Duration> {
         let mut samples = Vec::from_iter(self.recent_response_times.iter().copied());
         samples.sort_unstable();
-        let median = *samples.get(samples.len() / 2).unwrap_or(&default_time);
-        median.min(credible_time.max(default_time))
+        samples.get(samples.len() / 2).copied()
     }
 
     fn compute_hedge_delay(&self, response_time: Duration) -> Duration {
@@ -487,6 +495,9 @@ impl Requester {
         if task.is_download() && !is_truncated {
             self.answered_download_times = (self.answered_download_times.0.max(sent_at), now);
             self.download_rate.record_response(now, size_bytes);
+            for request in self.outstanding.values_mut() {
+                request.overtaking_count += usize::from(request.sent_at <= sent_at);
+            }
         }
         for request in self.outstanding.values_mut() {
             request.is_superseded |= task.is_equivalent(&request.task);
@@ -528,14 +539,17 @@ impl Requester {
         let response_time = self.estimate_response_time(step);
         let hedge_delay = self.compute_hedge_delay(response_time) * delay_factor;
         let last_sent_at = send_times.iter().copied().max();
-        if let Some(sent_at) = last_sent_at
-            && step.now < sent_at + hedge_delay
-        {
-            step.schedule_step(sent_at + hedge_delay);
-            return false;
-        }
-        if task.is_download() && !send_times.is_empty() && self.may_be_congested(step.now) {
-            return false;
+        if let Some(sent_at) = last_sent_at {
+            let hedge_time = match task.is_download() {
+                true => self.get_download_hedge_time(step.now, task, sent_at, hedge_delay),
+                false => Some(sent_at + hedge_delay),
+            };
+            if hedge_time.is_none_or(|time| step.now < time) {
+                hedge_time
+                    .into_iter()
+                    .for_each(|time| step.schedule_step(time));
+                return false;
+            }
         }
         let min_result_time = self.get_min_result_time(step.now, task, response_time);
         let mut peers = self.rank_peers(step, get_task, response_time * 2, min_result_time);
@@ -565,10 +579,36 @@ impl Requester {
                     transmitted_at: step.now,
                     retransmission_count: 0,
                     is_superseded: false,
+                    overtaking_count: 0,
                 },
             );
         }
         !peers.is_empty()
+    }
+
+    /// Returns when to repeat the download `task`, which was last sent at `sent_at`.
+    ///
+    /// If most downloads since then are answered, its peer is the cause of the delay. Otherwise it may
+    /// be this validator's link, so the repetition waits for `hedge_delay` and a pause of the answers.
+    fn get_download_hedge_time(
+        &self,
+        now: Duration,
+        task: &Task,
+        sent_at: Duration,
+        hedge_delay: Duration,
+    ) -> Option<Duration> {
+        let later_requests = (self.outstanding.values())
+            .filter(|sent| sent.task.is_download() && sent.sent_at >= sent_at);
+        let pending_count = later_requests.clone().count();
+        let is_overtaken = (later_requests.filter(|sent| sent.task.is_equivalent(task)))
+            .any(|sent| sent.overtaking_count > pending_count);
+        let min_delay = self.config.min_hedge_delay;
+        let overtaken_time = (self.get_median_response_time())
+            .filter(|_| is_overtaken)
+            .map(|median| sent_at + min_delay.max(median * 2));
+        let paused_time = (!self.may_be_congested(now))
+            .then(|| (sent_at + hedge_delay).max(self.answered_download_times.1 + min_delay));
+        overtaken_time.into_iter().chain(paused_time).min()
     }
 
     /// Whether an initial window of downloads is outstanding that no other has overtaken. This
@@ -615,7 +655,8 @@ impl Requester {
     }
 
     /// Returns the peers that may be asked for their task: fewest failures first, then the fastest.
-    /// Those without a result since `min_result_time` count as untried, and are in random order.
+    /// Those without a result since `min_result_time` count as untried. The nearest of them come
+    /// first, because a new connection takes six round trips. Soon after a failure, their order is random.
     fn rank_peers<'a>(
         &mut self,
         step: &Step,
@@ -624,6 +665,12 @@ impl Requester {
         min_result_time: Duration,
     ) -> Vec<(ValidatorId, &'a Task)> {
         let default_record = PeerRecord::default();
+        let has_recent_failure =
+            !min_result_time.is_zero() && step.now < min_result_time + self.config.stall_timeout;
+        let round_trips = match has_recent_failure {
+            true => BTreeMap::new(),
+            false => step.services.get_round_trips(),
+        };
         let mut candidates = Vec::new();
         for (&peer, &height) in &step.claims {
             let Some(task) = get_task(peer) else {
@@ -648,7 +695,9 @@ impl Requester {
                 } else {
                     (record.failure_count, response_time)
                 };
-                candidates.push(((rank, self.random.next_u32()), (peer, task)));
+                let distance = (round_trips.get(&peer))
+                    .map_or(u128::MAX, |time| time.as_millis() / ROUND_TRIP_STEP_MS);
+                candidates.push(((rank, distance, self.random.next_u32()), (peer, task)));
             }
         }
         candidates.sort_by_key(|&(rank, _)| rank);

@@ -14,6 +14,9 @@ use crate::{LaneConfig, PeerId, RateLimit};
 const MIN_WRITE_BYTES: u64 = 16 << 10;
 /// Larger writes keep the wake-ups of a faster lane at this rate.
 const MAX_WRITES_PER_SECOND: u64 = 500;
+/// A thread that wakes this late loses none of the rate. Such a burst is below the queueing delay
+/// at which the rate falls.
+const MAX_BURST_MS: u64 = 10;
 /// A queue of at most this size, such as a request, is written at once.
 const MAX_UNPACED_BYTES: usize = 256;
 
@@ -42,7 +45,10 @@ impl Pacer {
     fn poll_write_bytes(&mut self, now: Instant) -> Option<usize> {
         let bytes_per_second = self.rate.get_bytes_per_second(now);
         let write_bytes = MIN_WRITE_BYTES.max(bytes_per_second / MAX_WRITES_PER_SECOND);
-        let limit = RateLimit::new(bytes_per_second, write_bytes);
+        let limit = RateLimit::new(
+            bytes_per_second,
+            write_bytes.max(bytes_per_second * MAX_BURST_MS / 1000),
+        );
         let has_token = self.bucket.set_limit(limit, now).has_token(now);
         self.is_waiting |= !has_token;
         has_token.then_some(write_bytes as usize)
@@ -89,6 +95,14 @@ impl Lane {
     pub fn get_spare_bytes_per_second(&self) -> u64 {
         let get_spare_rate = |pacer: &Pacer| pacer.rate.get_spare_bytes_per_second(Instant::now());
         self.pacer.as_ref().map_or(0, get_spare_rate)
+    }
+
+    /// Lets the lane send `bytes_per_second` beyond `send_bytes_per_second`, whatever it measures.
+    /// `max_spare_bytes_per_second` still applies.
+    pub fn set_min_spare_bytes_per_second(&mut self, bytes_per_second: u64) {
+        if let Some(pacer) = &mut self.pacer {
+            pacer.rate.set_min_spare_rate(bytes_per_second);
+        }
     }
 
     fn find_paced_peer(&self) -> Option<PeerId> {

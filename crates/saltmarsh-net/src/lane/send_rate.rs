@@ -39,6 +39,9 @@ struct Period {
 pub(super) struct SendRate {
     min_bytes_per_second: u64,
     max_bytes_per_second: u64,
+    /// The rate that the owner knows the link to have, between the two limits.
+    known_bytes_per_second: u64,
+    /// The measured rate, which counts while it exceeds the known one.
     bytes_per_second: u64,
     gain: f64,
     period: Period,
@@ -50,6 +53,7 @@ impl SendRate {
         Self {
             min_bytes_per_second,
             max_bytes_per_second: min_bytes_per_second.saturating_add(max_spare_bytes_per_second),
+            known_bytes_per_second: min_bytes_per_second,
             bytes_per_second: min_bytes_per_second,
             gain: INITIAL_GAIN,
             period: Period::default(),
@@ -58,15 +62,20 @@ impl SendRate {
     }
 
     pub fn get_bytes_per_second(&self, now: Instant) -> u64 {
-        self.min_bytes_per_second + self.get_spare_bytes_per_second(now)
+        match self.has_expired(now) {
+            true => self.known_bytes_per_second,
+            false => self.known_bytes_per_second.max(self.bytes_per_second),
+        }
+    }
+
+    pub fn set_min_spare_rate(&mut self, bytes_per_second: u64) {
+        self.known_bytes_per_second = (self.min_bytes_per_second.saturating_add(bytes_per_second))
+            .min(self.max_bytes_per_second);
     }
 
     /// Returns the part of the rate above the minimum.
     pub fn get_spare_bytes_per_second(&self, now: Instant) -> u64 {
-        match self.has_expired(now) {
-            true => 0,
-            false => self.bytes_per_second - self.min_bytes_per_second,
-        }
+        self.get_bytes_per_second(now) - self.min_bytes_per_second
     }
 
     fn has_expired(&self, now: Instant) -> bool {
@@ -78,6 +87,7 @@ impl SendRate {
             (self.bytes_per_second, self.gain) = (self.min_bytes_per_second, INITIAL_GAIN);
             (self.period, self.period_started_at) = (Period::default(), now);
         }
+        let bytes_per_second = self.get_bytes_per_second(now);
         let period = &mut self.period;
         let is_delayed = sample.round_trip > sample.min_round_trip + MAX_QUEUEING_DELAY;
         period.byte_count += sample.byte_count;
@@ -96,13 +106,13 @@ impl SendRate {
         } else if 2 * period.delayed_bytes <= period.byte_count
             && 2 * period.waited_bytes >= period.byte_count
             // A shorter burst would not reveal a queue, even at many times the link's rate.
-            && period.waited_bytes as f64 >= self.bytes_per_second as f64 * MAX_QUEUEING_DELAY.as_secs_f64()
+            && period.waited_bytes as f64 >= bytes_per_second as f64 * MAX_QUEUEING_DELAY.as_secs_f64()
         {
             self.gain
         } else {
             1.0
         };
-        self.bytes_per_second = ((self.bytes_per_second as f64 * factor) as u64)
+        self.bytes_per_second = ((bytes_per_second as f64 * factor) as u64)
             .clamp(self.min_bytes_per_second, self.max_bytes_per_second);
         tracing::debug!(
             bytes_per_second = self.bytes_per_second,
@@ -177,6 +187,21 @@ mod tests {
             saturate_link(&mut rate, &mut now, link_rate, 5_000);
             assert_eq!(rate.get_bytes_per_second(now), expected);
         }
+    }
+
+    #[test]
+    fn rate_starts_at_the_known_rate_and_falls_below_it_only_once_that_is_withdrawn() {
+        let mut now = Instant::now();
+        let mut rate = SendRate::new(MIN_RATE, MAX_SPARE_RATE, now);
+        rate.set_min_spare_rate(3 * MIN_RATE);
+        assert_eq!(rate.get_bytes_per_second(now), 4 * MIN_RATE);
+        saturate_link(&mut rate, &mut now, 1e6, 2_000);
+        assert_eq!(rate.get_bytes_per_second(now), 4 * MIN_RATE);
+        rate.set_min_spare_rate(0);
+        saturate_link(&mut rate, &mut now, 1e6, 2_000);
+        assert_eq!(rate.get_bytes_per_second(now), MIN_RATE);
+        rate.set_min_spare_rate(u64::MAX);
+        assert_eq!(rate.get_bytes_per_second(now), MIN_RATE + MAX_SPARE_RATE);
     }
 
     #[test]

@@ -53,7 +53,9 @@ impl Backfill {
             return Ok(Some(blocks));
         }
         loop {
-            let blocks = window.ranges.take_blocks(&self.config, window.next_height);
+            let blocks = window
+                .ranges
+                .take_blocks(&self.config, window.next_height..=Height(u64::MAX));
             let Some(last_height) = blocks.last().map(|block| block.header.height) else {
                 return Ok(None);
             };
