@@ -38,6 +38,10 @@ Three properties of the single thread needed rules of their own:
 - A message for a closed connection must not reach its successor. A new connection takes messages only after the consensus thread has seen its event.
 - An epoch's last votes must leave before their recipients' keys are retired. The consensus thread recalls the lane first.
 
+The thread also reads while the consensus thread is late with its grants. With a trace log, five of seven starved validators then throttled honest peers,
+up to 85 times in 9 s. Each time resets that peer's receive buffer. So a validator for which over a third of the peers wait now keeps their buffers.
+The gain of that is not measured.
+
 ## Results
 
 S10 with 200,000 singles/s offered for 4 s, on a quiet machine, one run each. Both waited over 10 s for the host's CPUs, and both have jemalloc.

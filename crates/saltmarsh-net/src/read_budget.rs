@@ -99,13 +99,15 @@ impl ReadBudget {
     }
 
     /// If more than a third of the peers wait, honest ones do. Where all send alike, the owner is then
-    /// behind with its grants, and needs their bytes to catch up.
-    pub fn grant_backlog(&mut self, waiting_peers: &[PeerId]) {
-        if 3 * waiting_peers.len() > self.peers.len() {
+    /// behind with its grants, and needs their bytes to catch up. Returns whether it is.
+    pub fn grant_backlog(&mut self, waiting_peers: &[PeerId]) -> bool {
+        let is_behind = 3 * waiting_peers.len() > self.peers.len();
+        if is_behind {
             for &peer in waiting_peers {
                 self.grant_bytes(peer, BACKLOG_GRANT_BYTES);
             }
         }
+        is_behind
     }
 
     /// Withdraws the grants from before the previous call.
@@ -232,7 +234,8 @@ mod tests {
             let now = Instant::now();
             let [mut budget, ..] = create_default_budgets(151, now);
             read_flood(&mut budget, waiting_count, now);
-            budget.grant_backlog(&Vec::from_iter((1..=waiting_count).map(PeerId)));
+            let waiting_peers = Vec::from_iter((1..=waiting_count).map(PeerId));
+            assert_eq!(budget.grant_backlog(&waiting_peers), is_granted);
             assert_eq!(budget.get_read_limit(PeerId(1), now) > 0, is_granted);
         }
     }

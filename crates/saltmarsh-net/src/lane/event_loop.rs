@@ -142,7 +142,7 @@ impl Lane {
         let counters = &self.transport.shared.get_lane(self.kind).counters;
         let (mut failures, mut controls, mut read_peers) = (Vec::new(), Vec::new(), Vec::new());
         let is_throttle_over = now >= self.throttled_until;
-        let mut waiting_peers = Vec::new();
+        let (mut waiting_peers, mut penalized_peers) = (Vec::new(), Vec::new());
         self.readable_peers.retain(|&peer| {
             let Some(connection) = self.connections.get_mut(&peer) else {
                 return false;
@@ -157,11 +157,10 @@ impl Lane {
             connection.is_throttled = max_bytes == 0;
             if connection.is_throttled {
                 if is_turn_missed {
-                    waiting_peers.extend(connection.may_read(now).then_some(peer));
-                    tracing::trace!(%peer, lane = ?self.kind, "throttling a peer");
-                    connection
-                        .receive_buffer
-                        .reset_size(&connection.session.stream);
+                    match connection.may_read(now) {
+                        true => waiting_peers.push(peer),
+                        false => penalized_peers.push(peer),
+                    }
                 }
                 if is_throttle_over {
                     self.throttled_until = now + THROTTLE_DURATION;
@@ -200,8 +199,16 @@ impl Lane {
             false
         });
         self.readable_peers.append(&mut read_peers);
-        if self.kind == LaneKind::Consensus {
-            self.read_budget.grant_backlog(&waiting_peers);
+        // Smaller windows would keep a validator behind once it is.
+        if self.kind != LaneKind::Consensus || !self.read_budget.grant_backlog(&waiting_peers) {
+            penalized_peers.append(&mut waiting_peers);
+        }
+        for peer in penalized_peers {
+            tracing::trace!(%peer, lane = ?self.kind, "throttling a peer");
+            if let Some(connection) = self.connections.get_mut(&peer) {
+                let stream = &connection.session.stream;
+                connection.receive_buffer.reset_size(stream);
+            }
         }
         if self.kind != LaneKind::Sync && now >= self.grants_expired_at + MIN_GRANT_LIFETIME {
             self.grants_expired_at = now;
