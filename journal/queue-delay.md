@@ -90,3 +90,15 @@ The pause first applied to every wait. On 8 Mbit/s, a leader behind its own queu
 - On 8 Mbit/s with terms of 6 s, 0 to 3 of 5 terms fail, and goodput is 2,300 to 5,400. Dividing a successor's credit by the slowdown helped in four of six seeds.
 - `flooded-throttle` uses the batch lane's whole read budget, and gains nothing. An attack on all lanes at once, timed to the probes, was not built.
 - Jitter above 6 ms counts as a queue. It was not measured on a real WAN. A link with fair queueing may hide its queue from the probes.
+
+## 151 validators
+
+Protocol version 5, `--faulty-leader --duration-s 10 --onset-s 2`, and one order of leaders per attack. No honest term failed. In runs this short, the onset sets the p99.
+
+| Attack, seed | p99; maximum; longest gap, ms |
+|---|---|
+| `throttle`, 0 | 930; 1,107; 445 |
+| `next-leaders`, 1 | 2,033; 2,232; 1,680 |
+| `slow-censor`, 2 | 1,316; 2,248; 689 |
+| `censor-largest`, 3 | 1,470; 1,583; 457 |
+| `consecutive-failures`, 4 | 1,710; 1,818; 1,121 |
