@@ -26,10 +26,11 @@ A shared digest shows a payee which of its receipts came from one message. Provi
 
 ## Returns
 
-A return first had a derived reference, like any row without one. An independent review paid a return twice by listing it twice in one message.
-The duplicate check also could not see a repetition with a corrected amount, and refused the return of another payment with an equal amount.
-The reference is now derived from `OrgnlUETR` alone. With the amount in it, a corrected return would still be paid twice.
-The cost is that a second partial return of one payment needs a single transfer.
+A return has no UETR of its own, so its reference is derived. An independent review paid one twice by listing it twice in one message. Such a message is now refused.
+
+Commit de42e96e instead derived the reference from `OrgnlUETR`, so that a payment was returned at most once. That also stopped a corrected return with another amount.
+But no message could then pay a second partial return, which ISO 20022 allows, and its report called that return a duplicate. It was removed.
+Only the new `MsgId` tells a further return from a correction, as only the run ID does for any row without a reference.
 
 ## Checks
 

@@ -145,10 +145,10 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         line_number: usize,
     ) -> Result<()> {
         let (transfer, execution_time) = self.parser.parse_transaction(transaction, parent)?;
-        if let Some(reference) = transfer.reference
-            && let Some(other_line) = self.reference_lines.insert(reference, line_number)
+        // A return has no UETR of its own, so only the original one reveals its repetition.
+        if let Some(uetr) = transfer.reference.or(transfer.options.original_reference)
+            && let Some(other_line) = self.reference_lines.insert(uetr, line_number)
         {
-            let uetr = transfer.options.original_reference.unwrap_or(reference);
             bail!("UETR {uetr} is also in the transaction on line {other_line}");
         }
         self.ids.push(list_ids(transaction).map(str::to_owned));

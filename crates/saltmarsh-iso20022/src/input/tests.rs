@@ -127,7 +127,7 @@ fn initiation_inherits_the_debtor_of_each_group() {
 }
 
 #[test]
-fn return_has_a_reference_that_its_original_uetr_determines() {
+fn return_has_the_original_uetr_only_as_its_original_reference() {
     let text = build_document(
         "pacs.004.001.10",
         "PmtRtr",
@@ -139,8 +139,7 @@ fn return_has_a_reference_that_its_original_uetr_determines() {
     );
     assert_eq!(list_payments(&text), [(0, 700, 700)]);
     let transfer = &parse_with_mapping(&text, MAPPING).unwrap().file.rows[0].transfer;
-    let expected = saltmarsh_client::parse_reference(&format!("return of {UETR}"));
-    assert_eq!(transfer.reference, Some(expected));
+    assert_eq!(transfer.reference, None);
     let transaction = &text[text.find("<TxInf>").unwrap()..text.find("</PmtRtr>").unwrap()];
     let repeated = replace_text(&text, transaction, &transaction.repeat(2));
     assert_refusal(

@@ -74,10 +74,8 @@ impl TransactionParser<'_> {
             (Err(first), Err(second)) => return Err(anyhow!("{first}; {second}")),
             (payer, payee) => (payer?, payee?),
         };
-        let original_reference = parse_uetr(transaction, "OrgnlUETR")?;
         let transfer = Transfer {
-            reference: parse_uetr(transaction, "PmtId/UETR")?
-                .or(original_reference.map(derive_return_reference)),
+            reference: parse_uetr(transaction, "PmtId/UETR")?,
             ..Transfer::new(
                 self.ledger.check_payer(payer)?,
                 self.ledger.check_account("payee", payee)?,
@@ -85,7 +83,7 @@ impl TransactionParser<'_> {
             )
         };
         let options = TransferOptions {
-            original_reference,
+            original_reference: parse_uetr(transaction, "OrgnlUETR")?,
             ..TransferOptions::NONE
         };
         let mut execution_time = TimeRange::default();
@@ -148,12 +146,6 @@ pub fn list_ids(transaction: &Element) -> [&str; ID_COLUMNS.len()] {
         let mut values = paths.into_iter();
         (values.find_map(|path| transaction.find_text(path).ok()?)).unwrap_or("")
     })
-}
-
-/// A payment is returned once, whichever messages list it. Its own UETR is not the reference, because an
-/// intermediary has paid under that one. A change of this derivation would pay old returns again.
-fn derive_return_reference(original_reference: Reference) -> Reference {
-    saltmarsh_client::parse_reference(&format!("return of {original_reference}"))
 }
 
 fn find_inherited<'a>(

@@ -135,7 +135,7 @@ fn copy_with_another_message_id_is_refused_before_the_original_has_paid() {
 }
 
 #[test]
-fn returns_each_payment_once() {
+fn pays_partial_returns_but_not_the_copy_of_a_return() {
     let network = Network::start(1);
     let pay_return = |id: &str, original_uetr: &str, amount: &str| {
         let text = format!(
@@ -153,12 +153,10 @@ fn returns_each_payment_once() {
     pay_return("R1", UETR, "5").assert_result(0, "settled");
     let report = fs::read_to_string(network.get_path("message.xml.results.xml")).unwrap();
     assert_eq!(list_values(&report, "<OrgnlUETR>"), [UETR]);
-    for amount in ["5", "4.99"] {
-        pay_return("R2", UETR, amount).assert_result(8, "conflict");
-    }
-    // The return of another payment has equal accounts and an equal amount.
-    pay_return("R3", &UETR.replace('0', "1"), "5").assert_result(0, "settled");
-    assert_paid_amount(&network, 1000);
+    pay_return("R1", UETR, "5").assert_result(9, "");
+    pay_return("R2", UETR, "5").assert_result(1, "--allow-duplicate");
+    pay_return("R3", UETR, "2").assert_result(0, "settled");
+    assert_paid_amount(&network, 700);
 
     for command in ["statement 0 --format camt.053", "feed --format camt.054"] {
         let (_, closed_pipe) = std::io::pipe().unwrap();
