@@ -32,6 +32,13 @@ impl Consensus {
         .collect()
     }
 
+    /// Whether the current term is about to reach its duration, and a quorum has entered the next lottery.
+    pub fn is_handover_planned(&self) -> bool {
+        self.clock.now() >= self.pacemaker.get_planned_lottery_time()
+            && self.lottery.count_entries(self.pacemaker.term().next())
+                >= self.config.validators.quorum()
+    }
+
     pub(super) fn update_forecast(&mut self) {
         let current = self.plan.leadership.term;
         let term = self.leader().map_or(current, |_| current.next());
@@ -175,7 +182,10 @@ impl Consensus {
             .is_some_and(|(_, header)| self.selector.is_last_of_term(header));
         // Otherwise a faulty leader could choose whose tickets arrive in time.
         let have_peers_entered = entry_count > self.config.validators.max_faulty();
-        if has_failed || has_voted_for_last_block || have_peers_entered {
+        let is_due = self
+            .clock
+            .poll_timer(self.pacemaker.get_planned_lottery_time());
+        if has_failed || has_voted_for_last_block || have_peers_entered || is_due {
             // After a failure, every honest ticket lowers the chance of another one.
             let is_candidate = !self.is_leader() && (has_failed || !self.advertiser.is_distant());
             self.enter_lottery(next_term, is_candidate);

@@ -212,7 +212,7 @@ fn window_grows_by_the_spare_delay_beyond_the_round_trip_and_is_halved_by_a_new_
             VIEW_TIMEOUT,
         );
         assert_eq!(window.get_admitted_bytes().div_ceil(KIB), expected_kib);
-        window.start_term();
+        window.start_term(true);
         assert_eq!(window.get_admitted_bytes().div_ceil(KIB), expected_kib / 2);
     }
 }
@@ -235,6 +235,37 @@ fn one_small_block_only_halves_the_limit_of_the_next_budget() {
     }
     window.record_completion(MILLISECOND, View(1), Duration::ZERO, VIEW_TIMEOUT);
     assert_eq!(window.get_full_budget(false), Some(4096 * KIB));
+}
+
+#[test]
+fn leader_continues_at_the_load_of_a_term_that_was_not_interrupted() {
+    for (was_interrupted, expected_kib) in [
+        (true, &[256, 1024, 768][..]),
+        (false, &[512, 1024, 1024, 1024, 512]),
+    ] {
+        let mut window = PayloadWindow::new(&build_validators(4));
+        window.admit_notarized_size(8192 * KIB);
+        window.record_block(View(0), 1024 * KIB, Duration::ZERO, false);
+        window.record_completion(MILLISECOND, View(0), Duration::ZERO, VIEW_TIMEOUT);
+        window.start_term(was_interrupted);
+        let budgets = (1..).map_while(|view| {
+            let budget = window.get_full_budget(view == 1)?;
+            window.record_block(View(view), budget, MILLISECOND, true);
+            Some(budget / KIB)
+        });
+        assert_eq!(Vec::from_iter(budgets), expected_kib);
+    }
+}
+
+#[test]
+fn small_block_lowers_the_permitted_load_only_by_half_per_target_delay() {
+    let mut window = PayloadWindow::new(&build_validators(4));
+    for (view, payload_kib, time_ms) in [(1, 1024, 1), (2, 32, 451)] {
+        let time = time_ms * MILLISECOND;
+        window.record_block(View(view), payload_kib * KIB, time - MILLISECOND, true);
+        window.record_completion(time, View(view), Duration::ZERO, VIEW_TIMEOUT);
+    }
+    assert_eq!(window.get_full_budget(false), Some(2048 * KIB));
 }
 
 #[test]

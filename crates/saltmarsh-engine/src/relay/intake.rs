@@ -86,6 +86,8 @@ pub(super) struct Intake {
     inbound_bytes: TokenBucket,
     /// The lane's grants in advance, which false offers can earn too.
     read_grant_bytes: TokenBucket,
+    /// The lane's grants for duplicates during a handover.
+    handover_bytes: TokenBucket,
 }
 
 impl Intake {
@@ -197,14 +199,29 @@ impl Intake {
 
     /// Tells `peer` the participants of the forwarded `duplicates` that exceed its limit and its credit. Otherwise
     /// a participant that submits each batch to every validator would exhaust the lane's read budget, and delay all others.
-    pub fn report_duplicates(&mut self, step: &mut Step, peer: ValidatorId, duplicates: &[&Batch]) {
+    /// While this validator `expects_duplicates`, all peers together may also repeat the chain's payload.
+    pub fn report_duplicates(
+        &mut self,
+        step: &mut Step,
+        peer: ValidatorId,
+        duplicates: &[&Batch],
+        expects_duplicates: bool,
+    ) {
         let usage = self.peers.entry(peer).or_default();
         let bucket = usage
             .unasked_duplicate_bytes
             .set_limit(step.limits.unasked_duplicates(), step.now);
+        let handover_bytes = self
+            .handover_bytes
+            .set_limit(step.limits.handover_duplicates(), step.now);
         let mut participants = BTreeSet::new();
         for batch in duplicates {
             let size_bytes = batch.encoding().len();
+            // On a cold connection, batches reach a successor after the leader's blocks that contain them.
+            if expects_duplicates && handover_bytes.try_consume_tokens(size_bytes, step.now) {
+                step.output.read_grants.push((peer, size_bytes));
+                continue;
+            }
             if size_bytes <= bucket.count_tokens(step.now) {
                 bucket.consume_tokens(size_bytes, step.now);
                 continue;

@@ -127,6 +127,11 @@ impl RelayLimits {
         self.build_limit(self.chain_rate, 0.5).burst as usize
     }
 
+    /// The duplicates that all peers together may send to a successor during the handover: the chain's payload.
+    pub fn handover_duplicates(self) -> RateLimit {
+        self.build_limit(self.chain_rate, 0.5)
+    }
+
     /// How long a leader's report of duplicates stops the forwarding of a participant's batches: 1.2 to 19 s.
     pub fn forwarding_pauses(self) -> RangeInclusive<Duration> {
         self.base_timeout * 2..=self.base_timeout * 32

@@ -144,6 +144,7 @@ impl Voter {
         self.output.should_wake_relay |=
             (channel.leader, channel.probable_successor) != (leader, successor);
         (channel.leader, channel.probable_successor) = (leader, successor);
+        channel.is_handover_planned = consensus.is_handover_planned();
         channel.suspecting_peers = consensus.list_accusing_peers();
         channel.timeout = consensus.get_service_timeout();
         let term_start = layout.get_term_start(consensus.view());

@@ -170,6 +170,29 @@ fn reported_duplicates_earn_read_grants_within_one_equal_share() {
 }
 
 #[test]
+fn planned_successor_grants_all_peers_the_duplicates_of_half_a_timeout_of_the_chain() {
+    let count_grants = |is_planned| {
+        let mut network = Network::new(16);
+        let mut batch = network.sign_batch(0, 100);
+        for _ in 0..40 {
+            let batches = [(); 4].map(|()| network.sign_batch(0, 100));
+            network.propose_batches(100, &batches);
+            batch = batches[0].clone();
+        }
+        let mut channel = network.nodes[1].channel.lock();
+        (channel.probable_successor, channel.is_handover_planned) = (Some(get_id(1)), is_planned);
+        drop(channel);
+        for sender in [2, 3] {
+            network.deliver_message(sender, 1, &RelayMessage::Forwarded(vec![batch.clone(); 60]));
+        }
+        take_read_grants(&mut network, 1).len()
+    };
+    // T / 2 covers three blocks of four batches, and the measured rate is approximate.
+    let added_count = count_grants(true) - count_grants(false);
+    assert!((11..=13).contains(&added_count), "{added_count}");
+}
+
+#[test]
 fn false_offers_of_all_peers_share_one_small_read_grant() {
     let mut network = Network::new(151);
     let mut offer = Offer::from_batch(&network.sign_batch(0, 10));

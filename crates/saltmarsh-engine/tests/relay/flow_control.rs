@@ -1,8 +1,9 @@
 //! What a validator forwards and admits, by what blocks take from it.
 
+use saltmarsh_engine::RelayMessage;
 use saltmarsh_ledger::{RefusalCause, SubmitError};
 
-use crate::network::Network;
+use crate::network::{Network, get_id};
 
 const INGRESS: usize = 5;
 
@@ -130,4 +131,27 @@ fn backlog_causes_no_refusal_for_8t_after_a_handover() {
         !refusals[..11].contains(&true) && refusals[13],
         "{refusals:?}"
     );
+}
+
+#[test]
+fn only_a_planned_successor_gets_the_whole_load_in_advance() {
+    for (is_planned, expected_count) in [(false, 1), (true, 3)] {
+        let mut network = Network::new(16);
+        network.propose_honestly(400);
+        for node in &network.nodes {
+            let mut channel = node.channel.lock();
+            channel.probable_successor = Some(get_id(1));
+            channel.is_handover_planned = is_planned;
+        }
+        network.sent.clear();
+        for _ in 0..3 {
+            network.submit_batch(INGRESS, 0, 900);
+        }
+        network.run_for(10);
+        let forwarded = network.sent.iter().filter(|sent| {
+            sent.recipient == 1 && matches!(sent.message, RelayMessage::Forwarded(_))
+        });
+        let batches = forwarded.flat_map(|sent| sent.message.batches());
+        assert_eq!(batches.count(), expected_count);
+    }
 }

@@ -260,3 +260,47 @@ fn validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss() {
         "the wiped validator wins too few lotteries: {leaders:?}"
     );
 }
+
+#[test]
+fn planned_handover_at_the_peak_delays_no_transfer_to_700_ms() {
+    let report = run_scenario(
+        "none --protocol-version 5 --profile high-throughput --link-mbit-s 1000 --validators 7 \
+         --batch-size 1 --transfers-per-s 25000 --term-duration-ms 3500 --duration-s 4",
+    );
+    let timeline = report.format_timeline();
+    // The load starts at 2 s, and the window opens during its first second.
+    let peak = Duration::from_millis(3500)..Duration::from_millis(5500);
+    let mut term_starts = report.terms.iter().map(|term| term.period.start);
+    assert!(term_starts.any(|time| peak.contains(&time)), "{timeline}");
+    for second in &report.timeline[1..] {
+        assert!(second.max_latency.as_millis() < 700, "{timeline}");
+    }
+    assert_eq!(report.load.refusal_count, 0, "{report}");
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+}
+
+#[test]
+fn planned_successor_is_secret_until_t_before_the_end_of_the_term() {
+    const POLL_INTERVAL: Duration = Duration::from_millis(10);
+    let mut config = ClusterConfig::new(7);
+    config.genesis.parameters.term_duration_ms = 4000;
+    config.genesis.parameters.block_interval_ms = 100;
+    config.genesis.parameters.view_timeout_ms = 600;
+    config.message_delay = POLL_INTERVAL..=POLL_INTERVAL;
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.run_for(Duration::from_secs(2));
+    let mut leads = BTreeMap::<_, Duration>::new();
+    while cluster.get_time() < Duration::from_secs(14) {
+        cluster.run_for(POLL_INTERVAL);
+        if let [_, (term, _)] = cluster.get_consensus(0).unwrap().list_upcoming_leaders()[..] {
+            *leads.entry(term).or_default() += POLL_INTERVAL;
+        }
+    }
+    // An idle leader's last block can be one idle interval late.
+    let is_expected = |lead: &Duration| (450..=1050).contains(&lead.as_millis());
+    assert!(
+        leads.len() == 3 && leads.values().all(is_expected),
+        "{leads:?}"
+    );
+}
