@@ -473,6 +473,8 @@ fn checkpoint_of_an_abandoned_chain_does_not_delay_a_lower_snapshot() {
     let mut config = build_pruning_config(4, 1);
     config.genesis.parameters.block_interval_ms = 50;
     config.genesis.parameters.view_timeout_ms = 3000;
+    // Votes are held, so only a lottery entry carries the suspicion of a validator that nullifies at once.
+    config.genesis.parameters.term_duration_ms = 60_000;
     let mut cluster = Cluster::new(config);
     // The first term's blocks, up to checkpoint 8, execute only after all have nullified it.
     let filter = cluster.add_filter(|envelope| match envelope.payload.get_body() {
