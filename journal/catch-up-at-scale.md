@@ -54,10 +54,19 @@ The budgets spread a download over all peers, so most blocks come from a new con
 - **Renewal.** The next target is requested when the window reaches the current one. The replaced target is still imported with its block, so the tip gets finalizations as often as before.
 - **Nearest peers.** Untried peers were in random order. That remains so for 3 s after a failure, so faulty peers that are near cost one delay per 3 s.
 - **Imports** of 8 MiB instead of 3 MiB share a flush among more blocks. They are that large only while the consensus thread is the bottleneck.
+  That thread now steps after two of them instead of four, so it leaves its peers' messages unread for about as long as before.
+  On the disk of a saturated shared machine, 20 blocks of 2,500 singles took 239 to 301 ms in imports of two, and 144 to 170 ms in imports of five.
+  Verifying them on the sync thread took 82 to 110 ms. Each is five runs, or more.
 - **The pacer's burst** is 10 ms of its rate instead of 2 ms, so that a thread that wakes late loses none of it. The model does not cover this.
+
+## Open
+
+- No figure above is from a network of real processes. In particular, the model has no other requesters, with which the servers' rates are shared.
+- One peer has one request at a time, and one connection carries about 3 MB per round trip. A follower with one distant source therefore remains too slow.
 
 ## Wrong guesses
 
 - A first window of 2.5 s of the chain, instead of 8 ranges, gained nothing. It reached more distant and slow peers at once, and was removed.
 - The buffer first made the rejoin slower, 18 s instead of 15 s. The longer window kept the guard against repetitions active.
+- Executing an import on the consensus thread while a worker flushes it took 140 to 153 ms instead of 144 to 170 ms. That is no clear gain, so it was not kept.
 - The sync thread's low priority stays. On the slowest machine it waited 3.3 times as long as it computed, but the transport thread, at the default priority, waited 2.5 times as long.
