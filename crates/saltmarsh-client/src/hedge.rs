@@ -280,9 +280,14 @@ impl Client {
                     None => return Err(race.retry.build_timeout_error(timeout)),
                 },
             };
-            // An error such as `account_not_found` is a statement about the ledger too.
+            // An error such as `account_not_found` is a statement about the ledger too. The pruning of
+            // untrusted followers, which no validator can confirm, describes only them.
+            let is_own_pruning =
+                |code| code == ErrorCode::HistoryPruned && race.confirming.is_empty();
             let is_statement = result.as_ref().is_err_and(|error| {
-                error.is_definitive() && !error.code().is_some_and(is_access_error)
+                error.is_definitive()
+                    && !(error.code())
+                        .is_some_and(|code| is_access_error(code) || is_own_pruning(code))
             }) && options.verify_proofs
                 && !policy.is_claimed;
             if is_statement && !needs_confirmation {

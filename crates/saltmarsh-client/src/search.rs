@@ -114,7 +114,11 @@ impl Client {
             count if count < required_count => Demand::Required(required_count - count),
             count => Demand::Optional(self.list_validators().len().saturating_sub(count)),
         };
-        let policy = Confirmation::Configured.into();
+        // A false start can only cause a gap, so a client with only untrusted followers asks those.
+        let policy = match self.list_confirming_validators().is_empty() {
+            true => Confirmation::None.into(),
+            false => Confirmation::Configured.into(),
+        };
         let (mut starts, _) = self
             .collect_on_demand(&request, policy, check_response, get_demand)
             .await?;

@@ -4,12 +4,13 @@ use hyper::Request;
 use hyper::body::Incoming;
 use saltmarsh_api::files::{ClientFile, EndpointEntry, FollowerEntry};
 use saltmarsh_api::paths;
-use saltmarsh_types::ValidatorId;
+use saltmarsh_types::{Height, ValidatorId};
 use serde_json::json;
 
 use super::PAYEE;
-use crate::outbox::omission::{ProxyResult, forward_request, start_proxy};
-use crate::support::{INITIAL_BALANCE, Network, wait_until};
+use crate::outbox::omission::{ProxyResult, forward_request, serve_pruned_history, start_proxy};
+use crate::outbox::reversals::wait_for_height;
+use crate::support::{INITIAL_BALANCE, Network, STATE_DIRECTORY, wait_until};
 
 fn get_api_url(network: &Network) -> String {
     let validators = network.generated.genesis.validator_set();
@@ -77,4 +78,23 @@ fn outbox_takes_no_result_from_an_untrusted_follower_whose_chain_has_ended() {
     });
     let output = network.run_command(&format!("{payment} --timeout-s 3"));
     output.assert_result(1, "no recent block");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outbox_reports_and_accepts_the_gap_of_an_untrusted_follower() {
+    let network = Network::start(1);
+    let pay =
+        |reference| format!("transfer --from 0 --to {PAYEE} --amount 1 --reference {reference}");
+    let height = network.get_json(&pay("INV-1"))["height"].as_u64().unwrap();
+    wait_for_height(&network, height + 1);
+    std::fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    let url = get_api_url(&network);
+    let prune = move |request| serve_pruned_history(url.clone(), request, Height(height + 1));
+    write_client_file(&network, start_proxy(prune).await, Vec::new());
+    let option = format!("--accept-pruned-history {height}");
+    let output = network.run_command(&format!("{} --config follower.toml", pay("INV-1")));
+    output.assert_result(1, &option);
+    let output = network.run_command(&format!("{} --config follower.toml {option}", pay("INV-2")));
+    output.assert_result(0, "SETTLED");
+    assert_eq!(network.get_balance(PAYEE), INITIAL_BALANCE + 2);
 }
