@@ -61,7 +61,9 @@ The budgets spread a download over all peers, so most blocks come from a new con
 
 ## Open
 
-- No figure above is from a network of real processes. In particular, the model has no other requesters, with which the servers' rates are shared.
+- The model has no other requesters, with which the servers' rates are shared.
+- Real processes ran once, on a shared machine: 4 of 13 validators rejoined in 5.9 s after 12 s down at 10,000 single transfers/s.
+  The run before these changes took 10.1 s, but is void, because its generator was 1.4 s late.
 - One peer has one request at a time, and one connection carries about 3 MB per round trip. A follower with one distant source therefore remains too slow.
 
 ## Wrong guesses
