@@ -149,7 +149,9 @@ impl Client {
         let later_heights = heights[proven.len()..].iter();
         let claims = Vec::from_iter(later_heights.map(|&height| ClaimRequest::Block { height }));
         if !claims.is_empty() {
-            let finalization = self.verify_height(last_height, response).await?;
+            let finalization = self
+                .get_covering_finalization(last_height, response)
+                .await?;
             if finalization.header().height == from_height {
                 proven.push(finalization.header().clone());
             } else {

@@ -17,6 +17,7 @@ use crate::expiry::ExpiryRanges;
 use crate::finality::Finality;
 use crate::hedge::READ_HEDGE_LIMIT;
 use crate::owners::{OwnerDirectory, RecentOwners};
+use crate::reversal::RestartLinks;
 use crate::{ClientOptions, ConfigError, Signer, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
@@ -39,6 +40,7 @@ pub(crate) struct SharedState {
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
     /// When [`Client::update_restart_history`] last received the records. It is held meanwhile.
     pub restarts_checked_at: tokio::sync::Mutex<Option<Instant>>,
+    pub restart_links: RestartLinks,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
     pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
@@ -60,6 +62,7 @@ impl Client {
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
             restarts_checked_at: Default::default(),
+            restart_links: RestartLinks::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),

@@ -324,9 +324,8 @@ impl Client {
         let response = endpoint.send_request(&request).await?;
         let height = response.parse_json::<NetworkResponse>()?.finalized_height;
         if height > Height(0) {
-            let finalization = self.verify_height(height, &response).await?;
-            self.enter_next_epoch(finalization.header(), &response)
-                .await?;
+            let header = self.verify_height(height, &response).await?;
+            self.enter_next_epoch(&header, &response).await?;
         }
         Ok(height)
     }

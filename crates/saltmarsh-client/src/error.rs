@@ -93,7 +93,7 @@ pub enum ClientError {
     #[error("the participant's feed has no receipt with the outcome held at cursor {0}")]
     NoHold(Cursor),
     #[error(
-        "the chain lacks the final block at height {0}, as after a restart with data loss; create a new client, and repeat the call"
+        "the chain lacks the final block at height {0}, as after a restart with data loss; create a new client, and repeat the call, or open the feed at or below the restart height"
     )]
     ChainReplaced(Height),
     #[error(

@@ -1,6 +1,7 @@
 //! The feed of finalized transfers. It resumes on any validator, and yields each entry once, in
 //! ledger order.
 
+mod continuity;
 mod proven;
 
 use std::cmp::Reverse;
@@ -16,6 +17,7 @@ use saltmarsh_types::{
     AccountId, ClaimedReceipts, ParticipantId, Reference, ValidatorId, VerifiedReceipt,
 };
 
+use self::continuity::Continuity;
 use self::proven::ProvenSources;
 use crate::confirmation::{Confirmation, Demand};
 use crate::hedge::ReadPolicy;
@@ -53,6 +55,9 @@ pub struct FeedOptions {
 }
 
 /// Cancelling a call, or an error, loses no entry: the next call continues at [`Self::cursor`].
+///
+/// After a restart with data loss has reversed a block that the feed has seen, every further page
+/// fails with [`ClientError::ChainReplaced`].
 pub struct Feed {
     client: Client,
     /// Its cursor is the first position that has not been scanned.
@@ -67,6 +72,7 @@ pub struct Feed {
     /// The validators to whose first retained block the cursor has been moved.
     retention_sources: BTreeSet<ValidatorId>,
     sources: ProvenSources,
+    continuity: Continuity,
 }
 
 impl Client {
@@ -86,6 +92,7 @@ impl Client {
             short_page_source: None,
             retention_sources: BTreeSet::new(),
             sources: ProvenSources::new(),
+            continuity: Continuity::default(),
         }
     }
 }
@@ -238,9 +245,8 @@ impl Feed {
             let sufficient = pages.iter().filter(|(_, page)| page.next_cursor >= target);
             Demand::for_honest_majority(pages.len(), sufficient.count(), required_count)
         };
-        let (mut pages, required_count) = client
-            .collect_on_demand(&request, policy, check_response, get_demand)
-            .await?;
+        let read = client.collect_on_demand(&request, policy, check_response, get_demand);
+        let (mut pages, required_count) = self.continuity.check_read(client, read.await).await?;
         pages.sort_by_key(|(_, page)| Reverse(page.next_cursor));
         let (source, next_cursor) = pages
             .get(required_count - 1)
@@ -406,7 +412,7 @@ async fn verify_entries(
 ) -> Result<(), ClientError> {
     let claims = Vec::from_iter(page.entries.iter().map(ClaimRequest::from));
     let finalization = client
-        .verify_height(page.finalized_height, response)
+        .get_covering_finalization(page.finalized_height, response)
         .await?;
     let proof = client
         .prove_claims(&claims, &finalization, response)

@@ -31,6 +31,8 @@ pub(crate) struct Finality {
     /// Identifies this client to the validators that attach certificates to acknowledgements.
     session_id: u64,
     highest: Mutex<Option<Arc<VerifiedFinalization>>>,
+    /// The one with the latest timestamp. After a restart with data loss, `highest` can be of the reversed chain.
+    newest: Mutex<Option<Arc<VerifiedFinalization>>>,
     /// The longest verified one that this client has seen.
     restarts: RwLock<Arc<RestartHistory>>,
 }
@@ -42,6 +44,7 @@ impl Finality {
             slots: Mutex::default(),
             session_id: create_generator().random(),
             highest: Mutex::default(),
+            newest: Mutex::default(),
             restarts: RwLock::default(),
         }
     }
@@ -66,6 +69,7 @@ impl Finality {
             .lock()
             .retain(|_, slot| !slot.get_finalization().is_some_and(is_reversed));
         self.highest.lock().take_if(|highest| is_reversed(highest));
+        self.newest.lock().take_if(|newest| is_reversed(newest));
     }
 
     /// Whether `header` cannot descend from the restart block at or below its height.
@@ -85,6 +89,10 @@ impl Finality {
 
     pub fn get_latest_finalization(&self) -> Option<Arc<VerifiedFinalization>> {
         self.highest.lock().clone()
+    }
+
+    pub fn get_newest_finalization(&self) -> Option<Arc<VerifiedFinalization>> {
+        self.newest.lock().clone()
     }
 
     /// Returns the height and timestamp of the highest verified block.
@@ -139,13 +147,15 @@ impl Finality {
             finalization,
             &validators,
         )?);
-        let mut highest = self.highest.lock();
-        if highest
-            .as_ref()
-            .is_none_or(|highest| highest.header().height < header.height)
-        {
-            *highest = Some(verified.clone());
-        }
+        let update_maximum = |slot: &Mutex<Option<Arc<VerifiedFinalization>>>,
+                              get_key: fn(&Header) -> (u64, Height)| {
+            let mut slot = slot.lock();
+            if slot.as_ref().map(|other| get_key(other.header())) < Some(get_key(header)) {
+                *slot = Some(verified.clone());
+            }
+        };
+        update_maximum(&self.highest, |header| (0, header.height));
+        update_maximum(&self.newest, |header| (header.timestamp_ms, header.height));
         Ok(verified)
     }
 }
@@ -211,23 +221,52 @@ impl Client {
         Ok(())
     }
 
-    /// Returns any verified finalization at or above `height`, which `response` claims to be final.
+    /// Verifies that a block at or above `height` is certified, as `response` claims, and returns its
+    /// header. A restart can have reversed that block, so it proves no result.
     pub(crate) async fn verify_height(
         &self,
         height: Height,
         response: &Response,
+    ) -> Result<Header, ClientError> {
+        let certified = self.load_covering_finalization(height, response).await?;
+        Ok(certified.header().clone())
+    }
+
+    /// Returns any accepted finalization at or above `height`, which `response` claims to be final.
+    pub(crate) async fn get_covering_finalization(
+        &self,
+        height: Height,
+        response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
-        let highest = self.shared.finality.highest.lock().clone();
+        let certified = self.load_covering_finalization(height, response).await?;
+        self.accept_finalization(certified, response).await
+    }
+
+    async fn load_covering_finalization(
+        &self,
+        height: Height,
+        response: &Response,
+    ) -> Result<Arc<VerifiedFinalization>, ClientError> {
+        let highest = self.shared.finality.get_latest_finalization();
         match highest.filter(|highest| highest.header().height >= height) {
             Some(highest) => Ok(highest),
-            None => self.get_finalization(height, response).await,
+            None => self.load_finalization(height, response).await,
         }
     }
 
-    /// Returns the verified finalization at `height`, which `response` claims to be final, or a
+    /// Returns the accepted finalization at `height`, which `response` claims to be final, or a
     /// higher one if its validator does not retain it. If the validator states that it has attached
     /// the certificate to another response, it first waits for that one.
     pub(crate) async fn get_finalization(
+        &self,
+        height: Height,
+        response: &Response,
+    ) -> Result<Arc<VerifiedFinalization>, ClientError> {
+        let certified = self.load_finalization(height, response).await?;
+        self.accept_finalization(certified, response).await
+    }
+
+    async fn load_finalization(
         &self,
         height: Height,
         response: &Response,
@@ -316,21 +355,26 @@ impl Client {
                 "the finalization has height {height}, expected at least {min_height}"
             )));
         }
-        self.verify_finalization(&finalization, response).await
+        self.verify_certificate(&finalization, response).await
     }
 
-    /// Verifies `finalization`, which is part of `response`.
+    /// Verifies and accepts `finalization`, which is part of `response`.
     pub(crate) async fn verify_finalization(
         &self,
         finalization: &Finalization,
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
-        if self.shared.finality.is_reversed(&finalization.header) {
-            let height = finalization.header.height;
-            return Err(response.build_error(format!(
-                "a restart has reversed its block at height {height}"
-            )));
-        }
+        let certified = self.verify_certificate(finalization, response).await?;
+        self.accept_finalization(certified, response).await
+    }
+
+    /// Verifies the signatures of `finalization`. It proves a result only after [`Self::accept_finalization`].
+    pub(crate) async fn verify_certificate(
+        &self,
+        finalization: &Finalization,
+        response: &Response,
+    ) -> Result<Arc<VerifiedFinalization>, ClientError> {
+        self.check_known_restarts(&finalization.header, response)?;
         self.follow_transitions(finalization.header.epoch, response)
             .await?;
         let verified = self

@@ -43,6 +43,7 @@ mod reads;
 mod reference;
 mod restarts;
 mod retry;
+mod reversal;
 mod search;
 mod session_keys;
 mod signer_runner;

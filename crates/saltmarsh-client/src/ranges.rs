@@ -253,9 +253,6 @@ impl Client {
                 .check_range_page(subject, &query, certified, &response)
                 .await?;
             let range = &checked.range;
-            if certified.is_none() {
-                Box::pin(self.check_restart_link(range.finalization(), &response)).await?;
-            }
             // Each page has a receipt or ends the proof, so a faulty validator cannot prolong it at will.
             if range.receipts().is_empty() && !end.is_reached(range) {
                 let reason = format!(
@@ -278,7 +275,12 @@ impl Client {
         response: &Response,
     ) -> Result<CheckedPage, ClientError> {
         let (page, finalization, certified) = match certified {
-            Some(certified) => (response.decode_body()?, None, certified.clone()),
+            Some(certified) => {
+                let certified = self
+                    .accept_finalization(certified.clone(), response)
+                    .await?;
+                (response.decode_body()?, None, certified)
+            }
             None => {
                 let RangeProof {
                     finalization,

@@ -9,10 +9,8 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use saltmarsh_api::{ErrorCode, NetworkResponse, ProofQuery, paths};
-use saltmarsh_types::{
-    Height, MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain, VerifiedFinalization,
-};
+use saltmarsh_api::{ErrorCode, NetworkResponse, paths};
+use saltmarsh_types::{Height, MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::endpoint::Endpoint;
@@ -50,7 +48,7 @@ impl Client {
     /// Learns the network's restart records, unless it did so in the last 5 s. The client then refuses the
     /// certificates of the blocks that they reverse, which one server could otherwise present as final.
     ///
-    /// Statements, range proofs and expiries call it themselves.
+    /// The client calls it itself before a statement, range proof or expiry, and before it accepts an old certificate.
     pub async fn update_restart_history(&self) -> Result<(), ClientError> {
         if !self.shared.options.verify_proofs || self.pinned_validator.is_some() {
             return Ok(());
@@ -94,52 +92,6 @@ impl Client {
                 false => has_failed = true,
             }
             self.wait_for_any_validator().await?;
-        }
-    }
-
-    /// Fails unless `certified`, which `source` has sent, descends from the known restart block below it.
-    /// Its epoch and view do not show that, because a reversed chain can have reached higher ones.
-    pub(crate) async fn check_restart_link(
-        &self,
-        certified: &VerifiedFinalization,
-        source: &Response,
-    ) -> Result<(), ClientError> {
-        let (history, height) = (
-            self.shared.finality.get_restart_history(),
-            certified.header().height,
-        );
-        let Some(record) = history.find_record_at(height) else {
-            return Ok(());
-        };
-        let query = ProofQuery {
-            certified_height: Some(height),
-            ..ProofQuery::default()
-        };
-        let request = Request::new(paths::BLOCK_PROOF, &[&record.height], query);
-        let read_digest = |response: Response| async move {
-            let proof = certified.verify_claims(&response.decode_body()?);
-            let proof = proof.map_err(|error| response.build_error(error))?;
-            let block = proof
-                .blocks()
-                .iter()
-                .find(|block| block.height() == record.height);
-            (block.map(|block| block.digest()))
-                .ok_or_else(|| response.build_error("the proof lacks the restart block"))
-        };
-        let policy = ReadPolicy {
-            preferred: Some(source.validator),
-            ..ReadPolicy::default()
-        };
-        match self.execute_read(&request, policy, read_digest).await {
-            Ok(digest) if digest == record.block_digest => Ok(()),
-            Ok(_) => Err(source.build_error(format!(
-                "a restart has reversed its block at height {height}"
-            ))),
-            // One validator cannot cause this error.
-            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => Ok(()),
-            Err(error) => {
-                Err(source.build_error(format!("no proof links it to the restart block ({error})")))
-            }
         }
     }
 
@@ -190,6 +142,8 @@ impl Client {
                     )));
                 }
                 latest = answer.history.clone();
+                // It also applies if too few validators answer to exclude a later record.
+                self.shared.finality.add_restart_history(&latest);
             }
             valid_count += 1;
         }

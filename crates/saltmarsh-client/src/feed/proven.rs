@@ -158,9 +158,8 @@ impl Feed {
             Ok((response.validator, checked.range))
         };
         let request = build_range_request(subject, query);
-        let (source, range) = client
-            .execute_read(&request, policy, check_response)
-            .await?;
+        let read = client.execute_read(&request, policy, check_response);
+        let (source, range) = self.continuity.check_read(client, read.await).await?;
 
         let (next_cursor, height) = (range.cursors().end, range.finalization().header().height);
         let is_catching_up = !range.receipts().is_empty()

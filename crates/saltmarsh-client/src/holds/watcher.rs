@@ -227,6 +227,7 @@ impl HoldWatcher {
                 Err(error @ ClientError::ChainReplaced(_)) => {
                     state.fail_watches(error, |_| true);
                     blocks.clear();
+                    feed = self.client.open_feed(FeedOptions::default());
                     continue;
                 }
                 Err(error) => {

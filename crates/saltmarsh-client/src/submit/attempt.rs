@@ -208,7 +208,7 @@ impl Target<'_> {
             Height(0) => genesis.fields().timestamp_ms,
             _ => {
                 self.client
-                    .verify_height(finalized_height, response)
+                    .get_covering_finalization(finalized_height, response)
                     .await?
                     .header()
                     .timestamp_ms
