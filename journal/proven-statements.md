@@ -52,8 +52,7 @@ An independent review found that a proof is weaker than f + 1 validators in one 
 reversed chain. Only the outbox read the [restart records](restart-record.md), so any other client accepted that survivor's statements and expiries.
 
 A statement, a range proof and an expiry now first ask the validators for the records, at most every 5 s. The range's certificate must descend from the restart
-block, which takes one more request on a network that has restarted. If the validators have pruned that header, only the epoch and view are compared.
-A feed outside an outbox compares only those, and only after `update_restart_history`, which `saltmarsh feed` calls once.
+block, which takes one more request on a network that has restarted. [Reversed certificates](reversed-certificates.md) extends this to every result.
 
 ## Checks
 

@@ -1,6 +1,8 @@
 //! SDK clients after a restart with data loss, on real processes.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_api::{ClaimRequest, Cursor};
@@ -88,7 +90,7 @@ async fn read_receipt(
 async fn server_that_replays_a_reversed_chain_proves_no_payment() {
     let (mut network, receipt) = prepare_reversal().await;
     // Validator 3 replays its earlier responses. The others serve only their restart records.
-    let responses = std::sync::Arc::new(std::sync::Mutex::new(std::collections::HashMap::new()));
+    let responses = Arc::new(Mutex::new(HashMap::new()));
     let mut options = read_options(&network);
     let validators = network.generated.genesis.validator_set();
     for (index, endpoint) in options.endpoints.iter_mut().enumerate() {
@@ -123,12 +125,13 @@ async fn server_that_replays_a_reversed_chain_proves_no_payment() {
     assert_eq!(read_receipt(&network, &options, receipt).await, [true; 3]);
 
     block_in_place(|| network.cluster.stop_all());
-    let stopped_at = std::time::Instant::now();
+    let stopped_at = Instant::now();
     let max_age = Duration::from_millis(MAX_CLOCK_SKEW_MS + 100);
     block_in_place(|| wait_until(|| stopped_at.elapsed() > max_age));
     // Without a restart, the old certificates are still accepted.
     block_in_place(|| {
         (0..3).for_each(|index| network.cluster.start_validator(index).unwrap());
+        network.cluster.wait_until_ready(TIMEOUT).unwrap();
     });
     assert_eq!(read_receipt(&network, &options, receipt).await, [true; 3]);
 
