@@ -44,7 +44,11 @@ async fn check_deadline_during_stall(batch_ttl_ms: u64, stall: Duration, timeout
         (0..2).for_each(|index| network.cluster.resume_validator(index));
     };
     let (rejected, ()) = tokio::join!(send_payment, end_stall);
-    assert_eq!(rejected.receipt.outcome, Outcome::DeadlinePassed);
+    assert_eq!(
+        rejected.receipt.outcome,
+        Outcome::DeadlinePassed,
+        "{rejected:?}"
+    );
     // Another participant cannot obtain that rejection for the same transfer.
     let copy = load_participant(&network, 1)
         .send_transfer(rejected.payment.into())
