@@ -365,7 +365,7 @@ change_to_profile() {
     run_logged "$new_program" governance submit profile.json profile-approval-*.json
     wait_for_increase 0 finalized_height 100
     wait_until_all_vote
-    fetch_path 0 v1/network | grep -q '"max_block_transfers":16000'
+    fetch_path 0 v1/network | grep -q '"max_block_transfers":32000'
     run_logged "$new_program" transfer --from 0 --to 4000 --amount 1 --deadline-in-s 600 --proof profile.proof
     # The account's range can end only at its next transfer or at a checkpoint.
     wait_until "$new_program" proof statement 4000 --from-height "$(jq '.height + 1' submission.json)" \
