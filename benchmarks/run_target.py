@@ -78,6 +78,7 @@ def list_targets() -> dict[str, list[str]]:
         ),
         "O7": emulate("next_leaders", 151),
         "O7-partition": emulate("partition_restart", 151),
+        "H1": emulate("held_payments", 13),
         "R2": emulate("peak_reads", 13),
         "R4": emulate("peak_singles", 13, followers),
     }
@@ -113,6 +114,10 @@ def format_figures(report: dict[str, Any]) -> str:
     }
     if "feed_latency_ms" in report:
         figures["feed_p99_ms"] = report["feed_latency_ms"]["p99"]
+    if holds := report.get("holds"):
+        figures["hold_p50_ms"] = holds["latency_ms"]["p50"]
+        figures["hold_p99_ms"] = holds["latency_ms"]["p99"]
+        figures["unresolved_holds"] = holds["unresolved_count"]
     for index, follower in enumerate(report.get("followers", [])):
         for name in ["p50", "p99", "max"]:
             figures[f"follower.{index}.lag_{name}_ms"] = follower["lag_ms"][name]

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_crypto::Hasher;
-use saltmarsh_types::{AccountId, Height, list_receipts};
 
 use super::{Analysis, Check, Violations};
-use crate::history::{FeedConsumption, LedgerBlock, hash_feed_entry};
+use crate::history::{FeedConsumption, hash_feed_entry};
 
 struct ExpectedFeed<'a> {
     actual: &'a FeedConsumption,
@@ -31,19 +29,13 @@ impl Analysis<'_> {
         if feeds.is_empty() {
             return;
         }
-        let ranges = self.genesis.fields().accounts.iter();
-        let owners: Vec<_> = ranges
-            .flat_map(|range| std::iter::repeat_n(range.owner, range.account_count as usize))
-            .collect();
-        let get_owner = |account: AccountId| owners.get(account.0 as usize).copied();
-        for entry in self
-            .ledger
-            .values()
-            .flat_map(|block| self.list_settled_entries(block))
-        {
-            // The signer of a settled transfer owns its payer.
-            let payee_owner = get_owner(entry.payee).filter(|&owner| owner != entry.participant);
-            for participant in [entry.participant].into_iter().chain(payee_owner) {
+        let entries = (self.ledger.values()).flat_map(|block| self.list_entries(block));
+        for entry in entries.filter(|entry| entry.outcome.is_settled()) {
+            let [payer_owner, payee_owner] =
+                [entry.payer, entry.payee].map(|account| self.traffic.get_owner(account));
+            for participant in std::iter::once(payer_owner)
+                .chain((payee_owner != payer_owner).then_some(payee_owner))
+            {
                 let feeds = feeds.get_mut(&participant).into_iter().flatten();
                 for feed in feeds.filter(|feed| entry.cursor < feed.actual.end_cursor) {
                     hash_feed_entry(&mut feed.hasher, &entry);
@@ -75,21 +67,5 @@ impl Analysis<'_> {
                 ));
             }
         }
-    }
-
-    fn list_settled_entries(&self, block: &LedgerBlock) -> Vec<FeedEntry> {
-        let batches: Vec<_> = block
-            .sequences
-            .iter()
-            .filter_map(|&sequence| self.rebuild_batch(sequence))
-            .collect();
-        let height = Height(block.height);
-        list_receipts(&batches, &block.outcomes.to_vec())
-            .zip(0..=u16::MAX)
-            .filter(|(receipt, _)| receipt.outcome.is_settled())
-            .filter_map(|(receipt, index)| {
-                FeedEntry::from_receipt(Cursor { height, index }, block.timestamp_ms, &receipt)
-            })
-            .collect()
     }
 }

@@ -70,11 +70,7 @@ impl Analysis<'_> {
                 format_args!("block {} contains {problem}", block.height),
             );
         };
-        let batches: Option<Vec<_>> = block
-            .sequences
-            .iter()
-            .map(|&sequence| self.rebuild_batch(sequence))
-            .collect();
+        let batches = self.rebuild_batches(block);
         let Some(batches) = batches.filter(|batches| hash_batches(batches) == block.batches_hash)
         else {
             report("a batch that was never submitted".into());
@@ -99,7 +95,11 @@ impl Analysis<'_> {
             ));
         }
         let parameters = self.genesis.parameters();
-        for (&sequence, batch) in block.sequences.iter().zip(&batches) {
+        for (index, (&sequence, batch)) in block.sequences.iter().zip(&batches).enumerate() {
+            // Check 8 compares resolutions with the submitted ones.
+            if block.resolutions.contains_key(&index) {
+                continue;
+            }
             if std::mem::replace(&mut is_executed[sequence as usize], true) {
                 report(format!("batch {sequence}, which executed before"));
             }

@@ -5,6 +5,7 @@
 mod agreement;
 mod completeness;
 mod feed;
+mod holds;
 mod inclusion;
 mod liveness;
 mod model;
@@ -15,13 +16,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use anyhow::{Context, Result, ensure};
+use saltmarsh_api::FeedEntry;
 use saltmarsh_crypto::Signature;
-use saltmarsh_types::{Batch, Genesis};
+use saltmarsh_types::{Batch, Cursor, Genesis, Height, list_receipts};
 
 pub use proofs::verify_proof;
 
 use crate::clock::Microseconds;
-use crate::history::{Execution, Finalization, History, LedgerBlock, OutcomeRuns, Read};
+use crate::history::{
+    Execution, Finalization, History, LedgerBlock, OutcomeRuns, Read, ResolutionBatch,
+};
 use crate::traffic::{BatchPlan, Traffic};
 use crate::workload::{FaultKind, Workload};
 
@@ -37,6 +41,7 @@ pub enum Check {
     Proofs,
     Liveness,
     Feed,
+    Holds,
 }
 
 /// The number of violations of each check, and the first messages.
@@ -137,6 +142,7 @@ impl<'a> Analysis<'a> {
         self.check_proofs(&mut violations);
         self.check_liveness(&mut violations);
         self.check_feeds(&mut violations);
+        self.check_holds(&mut violations);
         violations
     }
 
@@ -154,7 +160,17 @@ impl<'a> Analysis<'a> {
     pub(crate) fn count_final_transfers(&self, time_us: Microseconds) -> u64 {
         let blocks = self.ledger.range(..=self.get_height_at(time_us));
         blocks
-            .map(|(_, block)| block.outcomes.to_vec().len() as u64)
+            .map(|(_, block)| {
+                let resolutions = block
+                    .resolutions
+                    .values()
+                    .map(ResolutionBatch::receipt_count);
+                block
+                    .outcomes
+                    .to_vec()
+                    .len()
+                    .saturating_sub(resolutions.sum()) as u64
+            })
             .sum()
     }
 
@@ -217,6 +233,33 @@ impl<'a> Analysis<'a> {
         self.executions.get(sequence as usize)?.as_ref()
     }
 
+    /// Returns `None` if `block` has a sequence number that the workload lacks.
+    fn rebuild_batches(&self, block: &LedgerBlock) -> Option<Vec<Batch>> {
+        let rebuild_batch = |(index, &sequence)| match block.resolutions.get(&index) {
+            Some(batch) => batch.to_batch(),
+            None => self.rebuild_batch(sequence),
+        };
+        block
+            .sequences
+            .iter()
+            .enumerate()
+            .map(rebuild_batch)
+            .collect()
+    }
+
+    fn list_entries(&self, block: &LedgerBlock) -> Vec<FeedEntry> {
+        let (batches, height) = (
+            self.rebuild_batches(block).unwrap_or_default(),
+            Height(block.height),
+        );
+        list_receipts(&batches, &block.outcomes.to_vec())
+            .zip(0..=u16::MAX)
+            .filter_map(|(receipt, index)| {
+                FeedEntry::from_receipt(Cursor { height, index }, block.timestamp_ms, &receipt)
+            })
+            .collect()
+    }
+
     /// Derives the batch with `sequence` again, without its signature.
     fn rebuild_batch(&self, sequence: u64) -> Option<Batch> {
         let plan = self.plans.get(sequence as usize)?;
@@ -262,11 +305,16 @@ fn index_executions(
     for block in ledger.values() {
         let outcomes = block.outcomes.to_vec();
         let mut remaining_outcomes = outcomes.as_slice();
-        for plan in block
-            .sequences
-            .iter()
-            .filter_map(|&sequence| plans.get(sequence as usize))
-        {
+        for (index, &sequence) in block.sequences.iter().enumerate() {
+            if let Some(batch) = block.resolutions.get(&index) {
+                remaining_outcomes = remaining_outcomes
+                    .get(batch.receipt_count()..)
+                    .unwrap_or_default();
+                continue;
+            }
+            let Some(plan) = plans.get(sequence as usize) else {
+                continue;
+            };
             let outcomes = remaining_outcomes.split_off(..plan.transfer_count);
             executions[plan.sequence as usize].get_or_insert(Execution {
                 height: block.height,

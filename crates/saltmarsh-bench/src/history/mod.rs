@@ -2,6 +2,7 @@
 //!
 //! Each host and each load generator writes one file, and the checker merges them.
 
+mod holds;
 mod record;
 
 use std::fs::{self, File};
@@ -15,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 
+pub use holds::*;
 pub use record::*;
 
 use crate::emulator::EmulatorStatistics;
@@ -116,6 +118,7 @@ pub struct History {
     pub starts: Vec<Start>,
     pub clients: Vec<ClientHistory>,
     pub feeds: Vec<FeedConsumption>,
+    pub holds: Vec<HoldObservation>,
     pub download_failures: Vec<DownloadFailure>,
     pub finalizations: Vec<Finalization>,
     pub follower_blocks: Vec<FollowerBlock>,
@@ -163,6 +166,7 @@ impl History {
                 Record::FailedAttempt(attempt) => client.failed_attempts.push(attempt),
                 Record::Read(read) => client.reads.push(read),
                 Record::Feed(feed) => self.feeds.push(feed),
+                Record::Hold(observation) => self.holds.push(observation),
                 Record::Block(block) => client.blocks.push(block),
                 Record::DownloadFailure(failure) => self.download_failures.push(failure),
                 Record::Finalization(finalization) => self.finalizations.push(finalization),

@@ -7,6 +7,7 @@ use saltmarsh_crypto::Hasher;
 use saltmarsh_types::{Batch, Digest, Encode, ExecutedBlock, NetworkId, Outcome, ParticipantId};
 use serde::{Deserialize, Serialize};
 
+use super::holds::{HoldObservation, ResolutionBatch};
 use crate::clock::Microseconds;
 use crate::emulator::EmulatorStatistics;
 use crate::traffic::{get_sequence, is_padding};
@@ -21,6 +22,7 @@ pub enum Record {
     FailedAttempt(FailedAttempt),
     Read(Read),
     Feed(FeedConsumption),
+    Hold(HoldObservation),
     Block(LedgerBlock),
     DownloadFailure(DownloadFailure),
     Finalization(Finalization),
@@ -253,6 +255,9 @@ pub struct LedgerBlock {
     pub matches_header: bool,
     /// The sequence number in each batch's ID.
     pub sequences: Vec<u64>,
+    /// By the batch's index. Its element of `sequences` has no meaning.
+    #[serde(default)]
+    pub resolutions: BTreeMap<usize, ResolutionBatch>,
     /// See [`hash_batches`].
     pub batches_hash: Digest,
     pub outcomes: OutcomeRuns,
@@ -280,6 +285,9 @@ impl From<&ExecutedBlock> for LedgerBlock {
             sequences: batches
                 .iter()
                 .map(|batch| get_sequence(&batch.key().id))
+                .collect(),
+            resolutions: (batches.iter().enumerate())
+                .filter_map(|(index, batch)| Some((index, ResolutionBatch::from_batch(batch)?)))
                 .collect(),
             batches_hash: hash_batches(batches),
             outcomes: OutcomeRuns::new(&block.outcomes[..block.outcomes.len() - padding_count]),

@@ -72,6 +72,12 @@ impl AttemptLog {
         (value >> VALIDATOR_BITS >= height.0).then_some((value % (1 << VALIDATOR_BITS)) as usize)
     }
 
+    /// Returns `None` unless `exchange` is about a planned batch. Resolutions have random IDs.
+    fn find_sequence(&self, exchange: &Exchange<'_>) -> Option<u64> {
+        let sequence = get_sequence(&exchange.request.batch_key?.id);
+        (sequence < self.batches.len() as u64).then_some(sequence)
+    }
+
     fn record_success(&self, sequence: u64, response: &Response) {
         if let Some(height) = find_execution_height(response) {
             let value = height.0 << VALIDATOR_BITS | u64::from(response.validator.0);
@@ -87,8 +93,8 @@ pub struct AttemptObserver(pub Arc<AttemptLog>);
 
 impl Observer for AttemptObserver {
     fn observe_request(&self, exchange: &Exchange<'_>) {
-        if let Some(key) = exchange.request.batch_key {
-            let attempts = &self.0.batches[get_sequence(&key.id) as usize];
+        if let Some(sequence) = self.0.find_sequence(exchange) {
+            let attempts = &self.0.batches[sequence as usize];
             attempts.count.fetch_add(1, Ordering::Relaxed);
         }
     }
@@ -98,11 +104,11 @@ impl Observer for AttemptObserver {
         exchange: &Exchange<'_>,
         result: Result<&Response, &TransportError>,
     ) {
-        let (Some(key), Some((clock, recorder))) = (exchange.request.batch_key, self.0.run.get())
+        let (Some(sequence), Some((clock, recorder))) =
+            (self.0.find_sequence(exchange), self.0.run.get())
         else {
             return;
         };
-        let sequence = get_sequence(&key.id);
         let (is_refusal, error) = match result {
             Ok(response) if response.status < 300 => {
                 return self.0.record_success(sequence, response);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltmarsh_api::Cursor;
-use saltmarsh_client::{Client, FeedOptions};
+use saltmarsh_client::{Client, FeedOptions, Participant};
 use saltmarsh_crypto::Hasher;
 use saltmarsh_types::{Height, ParticipantId};
 use tokio::runtime::Handle;
@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use super::Session;
 use crate::clock::{MILLISECOND, Microseconds, SECOND};
 use crate::history::{FeedConsumption, Record, hash_feed_entry};
+use crate::traffic::RESOLVED_HOLD_TIMEOUT_MS;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after the load a consumer may take to reach the final height.
@@ -35,13 +36,23 @@ impl Session {
     ) {
         let (stop_sender, stop_receiver) = watch::channel(None);
         let mut consumers = JoinSet::new();
+        let mut banks = self.clients.banks.clone();
         for (participant, client) in self.clients.feed_consumers.iter().cloned() {
-            let consumer = self
-                .clone()
-                .consume_feed(client, participant, stop_receiver.clone());
+            let consumer = self.clone().consume_feed(
+                client,
+                participant,
+                banks.remove(&participant),
+                stop_receiver.clone(),
+            );
             consumers.spawn_on(consumer, runtime);
         }
         load.await;
+        if self.workload.traffic.resolve_holds {
+            // The holds of other generators can be open until then.
+            let end_us = self.workload.get_duration_us()
+                + RESOLVED_HOLD_TIMEOUT_MS as Microseconds * MILLISECOND;
+            tokio::time::sleep(self.clock.get_duration_until(end_us)).await;
+        }
         stop_sender.send_replace(Some(StopCondition {
             height: self.max_height.load(Ordering::Relaxed),
             deadline_us: self.clock.get_time_us() + DRAIN_TIMEOUT,
@@ -49,10 +60,12 @@ impl Session {
         consumers.join_all().await;
     }
 
+    /// With `bank`, it answers the incoming holds of each page in one batch.
     async fn consume_feed(
         self: Arc<Self>,
         client: Client,
         participant: ParticipantId,
+        bank: Option<Participant>,
         stop_receiver: watch::Receiver<Option<StopCondition>>,
     ) {
         // The checker compares the deliveries with the ledger.
@@ -60,10 +73,12 @@ impl Session {
             .open_feed(FeedOptions {
                 cursor: Cursor::from_height(Height(self.workload.network.get_initial_height() + 1)),
                 participant: Some(participant),
+                include_holds: bank.is_some(),
                 ..FeedOptions::default()
             })
             .allow_omissions();
         let (mut hasher, mut deliveries) = (Hasher::new(), Vec::new());
+        let mut answers = JoinSet::new();
         let target_height = loop {
             if let Some(stop) = *stop_receiver.borrow()
                 && (feed.cursor().height.0 > stop.height
@@ -71,10 +86,23 @@ impl Session {
             {
                 break stop.height;
             }
-            let Ok(entries) = feed.next_page(true).await else {
+            let Ok(mut entries) = feed.next_page(true).await else {
                 tokio::time::sleep(RETRY_INTERVAL).await;
                 continue;
             };
+            if let Some(bank) = &bank {
+                let (resolutions, held_us) = (
+                    self.list_resolutions(bank, &entries),
+                    self.clock.get_time_us(),
+                );
+                if !resolutions.is_empty() {
+                    answers.spawn(
+                        self.clone()
+                            .resolve_holds(bank.clone(), resolutions, held_us),
+                    );
+                }
+                entries.retain(|entry| entry.outcome.is_settled());
+            }
             let unix_us =
                 self.clock.start_unix_ms() as Microseconds * MILLISECOND + self.clock.get_time_us();
             for block_entries in
@@ -90,6 +118,7 @@ impl Session {
                 .iter()
                 .for_each(|entry| hash_feed_entry(&mut hasher, entry));
         };
+        answers.join_all().await;
         self.recorder.append_record(Record::Feed(FeedConsumption {
             participant,
             target_height,

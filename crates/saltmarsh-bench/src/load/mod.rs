@@ -4,6 +4,7 @@ mod attempts;
 mod audit;
 mod clients;
 mod feed;
+mod holds;
 mod process;
 mod reads;
 mod signer;

@@ -123,6 +123,13 @@ impl Session {
         let attempts = &self.clients.attempts;
         let attempt_count = attempts.take_attempt_count(plan.sequence);
         let mut validator = None;
+        if self.workload.traffic.resolve_holds
+            && !is_duplicate
+            && let Ok(execution) = &result
+        {
+            self.wait_for_holds(batch.key(), execution, plan.scheduled_us)
+                .await;
+        }
         let result = match result {
             Ok(execution) => {
                 validator = attempts.find_acknowledging_validator(plan.sequence, execution.height);

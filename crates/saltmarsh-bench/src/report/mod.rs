@@ -4,6 +4,7 @@ mod cpu;
 mod emulator;
 mod faults;
 mod followers;
+mod holds;
 mod leadership;
 mod phases;
 mod plot;
@@ -24,6 +25,7 @@ pub use cpu::{CpuReport, MachineReport, ProcessCpu, ThreadCpu, ValidatorCpu};
 pub use emulator::EmulatorReport;
 pub use faults::FaultReport;
 pub use followers::FollowerReport;
+pub use holds::HoldReport;
 pub use leadership::LeadershipReport;
 pub use phases::PhaseReport;
 pub use recovery::RecoveryReport;
@@ -56,6 +58,8 @@ pub struct Report {
     pub finality_latency_ms: Latency,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feed_latency_ms: Option<Latency>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holds: Option<HoldReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerReport>,
     pub max_finality_gap_ms: f64,
@@ -197,6 +201,7 @@ impl Report {
                         .flat_map(|feed| feed.deliveries.iter().copied()),
                 )
             }),
+            holds: HoldReport::new(history),
             followers: followers::build_follower_reports(analysis),
             max_finality_gap_ms: to_milliseconds(analysis.find_longest_gap(0, duration_us).1),
             max_proof_bytes: history

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{FaultReport, Latency, LeadershipReport, Report, Spread};
+use super::{FaultReport, HoldReport, Latency, LeadershipReport, Report, Spread};
 
 const MAX_PRINTED_VIOLATIONS: usize = 10;
 
@@ -168,6 +168,7 @@ impl Display for Report {
                 .iter()
                 .map(|latency| ("feed delivery", latency.to_string())),
         );
+        rows.extend(self.holds.iter().flat_map(HoldReport::list_rows));
         rows.extend(
             usage
                 .sent_packets_per_block

@@ -10,7 +10,7 @@ use rand::Rng;
 use saltmarsh_crypto::{SecretKey, Signature};
 use saltmarsh_types::{
     AccountId, AccountRange, Batch, BatchContent, BatchId, BatchKey, MAX_TRANSFERS, NetworkId,
-    ParticipantId, Reference, Transfer, TransferOptions,
+    ParticipantId, Reference, RejectionReason, Transfer, TransferOptions,
 };
 
 pub use distribution::{ClampedLogNormal, ZipfIndex, list_arrivals};
@@ -26,6 +26,10 @@ const SCATTER_PRIME: u64 = 2_654_435_761;
 /// The last bytes of a batch ID are its sequence number.
 const SEQUENCE_BYTES: usize = 6;
 const HOLD_TIMEOUT_MS: u64 = 2000;
+/// That of holds that their payees answer.
+pub const RESOLVED_HOLD_TIMEOUT_MS: u64 = 5000;
+/// Payees reject the holds whose amount is a multiple of this.
+const REJECTED_AMOUNT_DIVISOR: u64 = 20;
 const MAX_BATCH_HOLDS: usize = 1000;
 /// The participant that colludes with `oversized_block`.
 pub const PADDING_SIGNER: ParticipantId = ParticipantId(0);
@@ -180,11 +184,15 @@ impl Traffic {
         );
         let hold_ratio = self.workload.traffic.hold_ratio;
         if hold_ratio > 0.0 {
+            let timeout_ms = match self.workload.traffic.resolve_holds {
+                true => RESOLVED_HOLD_TIMEOUT_MS,
+                false => HOLD_TIMEOUT_MS,
+            };
             // More holds could exceed the size limit of a batch.
             for transfer in batch.transfers.iter_mut().take(MAX_BATCH_HOLDS) {
                 if transfer.reference.is_some() && generator.random_bool(hold_ratio) {
                     let options = TransferOptions {
-                        deadline_ms: Some(timestamp_ms + HOLD_TIMEOUT_MS),
+                        deadline_ms: Some(timestamp_ms + timeout_ms),
                         is_hold: true,
                         ..TransferOptions::NONE
                     };
@@ -201,6 +209,11 @@ impl Traffic {
             ..*plan
         };
         self.build_batch(&empty_plan, 0).key.participant
+    }
+
+    pub fn get_owner(&self, account: AccountId) -> ParticipantId {
+        let ranges = &self.payer_ranges;
+        ranges[ranges.partition_point(|(_, range)| range.first_account <= account.0) - 1].0
     }
 
     /// Whether the signer of `plan` is in the least active quarter of the participants.
@@ -277,6 +290,12 @@ impl Traffic {
             options: Default::default(),
         }
     }
+}
+
+/// Returns `None` if the payee's bank accepts `hold`.
+pub fn select_rejection_reason(hold: &Transfer) -> Option<RejectionReason> {
+    let is_rejected = hold.amount.is_multiple_of(REJECTED_AMOUNT_DIVISOR);
+    is_rejected.then(|| "AC04".parse().expect("the code has four valid characters"))
 }
 
 /// Returns the sequence number in the ID of a batch from [`Traffic::build_batch`].

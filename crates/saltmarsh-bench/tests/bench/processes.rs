@@ -4,8 +4,10 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use parking_lot::Mutex;
+use saltmarsh_bench::check::Analysis;
 use saltmarsh_bench::clock::get_unix_ms;
-use saltmarsh_bench::history::History;
+use saltmarsh_bench::history::{History, HoldEnd, HoldObservation, HoldParty};
+use saltmarsh_bench::network::Network;
 use saltmarsh_devnet::PortReservation;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -508,4 +510,40 @@ fn separate_parts_produce_one_report() {
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("the record is incomplete"));
     assert!(!directory.join("output/report.json").exists());
+}
+
+#[test]
+fn both_banks_learn_each_hold_outcome_and_the_check_detects_altered_records() {
+    let _guard = CLUSTER_LOCK.lock();
+    let overrides = ["traffic.feed_consumers=3", "phase.0.duration_s=2"];
+    let run = CompletedRun::load(execute_workload(&["run"], "held_payments", &overrides));
+    let find_index = |is_payee: bool, is_expected: fn(&HoldEnd) -> bool| {
+        let index = run.history.holds.iter().position(|hold| {
+            (hold.party == HoldParty::Payee) == is_payee
+                && hold.result.as_ref().is_ok_and(is_expected)
+        });
+        index.unwrap()
+    };
+    let accepted_index = find_index(false, |end| matches!(end, HoldEnd::Accepted(_)));
+    let rejected_index = find_index(true, |end| matches!(end, HoldEnd::Rejected(..)));
+    let network = Network::open(&run.directory.path().join("output/network"), None, &[]).unwrap();
+    let assert_violation = |expected: &str, alter_holds: &dyn Fn(&mut Vec<HoldObservation>)| {
+        let mut history = run.history.clone();
+        alter_holds(&mut history.holds);
+        let analysis = Analysis::new(&network.workload, &network.genesis, &history).unwrap();
+        let messages = analysis.find_violations().list_messages();
+        assert!(
+            matches!(&messages[..], [message] if message.contains(expected)),
+            "{messages:?}"
+        );
+    };
+    assert_violation("got Ok(Expired)", &|holds| {
+        holds[accepted_index].result = Ok(HoldEnd::Expired)
+    });
+    assert_violation("got Ok(Accepted", &|holds| {
+        holds[rejected_index].result = holds[accepted_index].result.clone()
+    });
+    assert_violation("never submitted", &|holds| {
+        drop(holds.remove(rejected_index))
+    });
 }
