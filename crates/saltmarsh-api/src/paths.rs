@@ -69,6 +69,8 @@ pub const PAST_BALANCE_PROOF: &str = "/v1/proofs/balances/{account}/{height}";
 pub const HEAD_PROOF: &str = "/v1/proofs/heads/{participant}";
 /// `RangeQuery`; returns a range proof of one page of a participant's feed.
 pub const FEED_PROOF: &str = "/v1/proofs/feeds/{participant}";
+/// `PageStreamQuery`; returns a `PageFrame` whenever the participant's feed has new receipts.
+pub const FEED_PROOF_STREAM: &str = "/v1/proofs/feeds/{participant}/stream";
 /// `RangeQuery`; returns a range proof of one page of an account's statement.
 pub const STATEMENT_PROOF: &str = "/v1/proofs/statements/{account}";
 /// POST a `BundleRequest` with `ProofQuery`; returns one proof of all its claims.

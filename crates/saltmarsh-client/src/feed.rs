@@ -2,6 +2,7 @@
 //! ledger order.
 
 mod continuity;
+mod page_stream;
 mod proven;
 
 use std::cmp::Reverse;
@@ -26,7 +27,7 @@ use crate::reads::MAX_BULK_RESPONSE_BYTES;
 use crate::{Client, ClientError, Request, Response};
 
 /// Also bounds the delay that a validator causes by failing silently during a long poll.
-const LONG_POLL_TIME: Duration = Duration::from_secs(2);
+pub(crate) const LONG_POLL_TIME: Duration = Duration::from_secs(2);
 /// The pause after a page that does not advance the cursor.
 const IDLE_DELAY: Duration = Duration::from_millis(50);
 
@@ -44,7 +45,8 @@ pub struct FeedOptions {
     pub original_reference: Option<Reference>,
     /// Adds every outcome other than `settled`. Only its signer and operators get a rejected transfer.
     pub include_rejected: bool,
-    /// Adds the outcomes `held` and `hold_rejected`, which move no funds.
+    /// Adds the outcomes `held` and `hold_rejected`, which move no funds. A participant's consumer then gets
+    /// the entries of each block at once, with its certificate, instead of at most three pages per second.
     pub include_holds: bool,
     /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
     /// `confirmation_count` validators, of which an honest one supplies every entry. If the client has

@@ -7,10 +7,12 @@
 mod acknowledgement;
 mod framing;
 mod messages;
+mod pages;
 
 pub use acknowledgement::*;
 pub use framing::*;
 pub use messages::*;
+pub use pages::*;
 
 use serde::{Deserialize, Serialize};
 

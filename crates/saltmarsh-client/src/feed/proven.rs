@@ -3,6 +3,8 @@
 //! That validator can still be stale, or send short pages. So a short page is followed by one from
 //! another validator, and every [`PROBE_INTERVAL`] a random other one is asked for its latest
 //! certificate. Later pages must reach that height.
+//!
+//! A consumer of holds alternates between one such request and a [`PageStream`].
 
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use saltmarsh_types::{Cursor, Height, ParticipantId, RangeSubject, ValidatorId, 
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::page_stream::PageStream;
 use super::{Feed, IDLE_DELAY, LONG_POLL_TIME, matches_filters};
 use crate::chain_time::get_unix_time_ms;
 use crate::hedge::ReadPolicy;
@@ -38,6 +41,12 @@ pub(super) struct ProvenSources {
     probe: JoinSet<()>,
     /// No request that waits starts earlier.
     next_request_at: Instant,
+    /// The source and the end of the previous page, if that reached its certified block.
+    continuation: Option<(ValidatorId, Cursor)>,
+    /// Its next page starts at the cursor of `continuation`.
+    stream: Option<PageStream>,
+    /// Keeps a stream that fails at once from taking every second request.
+    next_stream_at: Instant,
 }
 
 impl ProvenSources {
@@ -50,7 +59,19 @@ impl ProvenSources {
             probe_at: Instant::now() + PROBE_INTERVAL.mul_f64(create_generator().random()),
             probe: JoinSet::new(),
             next_request_at: Instant::now(),
+            continuation: None,
+            stream: None,
+            next_stream_at: Instant::now(),
         }
+    }
+
+    fn record_page(&mut self, source: ValidatorId, range: &VerifiedRange) {
+        let (next_cursor, height) = (range.cursors().end, range.finalization().header().height);
+        self.continuation = (next_cursor.height > height).then_some((source, next_cursor));
+        self.was_short =
+            next_cursor.height <= height && range.receipts().len() < MAX_PAGE_ENTRIES as usize;
+        self.is_catching_up = !range.receipts().is_empty()
+            && height.0.saturating_sub(next_cursor.height.0) > MAX_FOLLOWER_LAG_BLOCKS;
     }
 }
 
@@ -125,6 +146,19 @@ impl Feed {
         cursor: Cursor,
         should_wait: bool,
     ) -> Result<VerifiedRange, ClientError> {
+        let mut wait_time = should_wait.then_some(LONG_POLL_TIME);
+        if should_wait && let Some((source, stream)) = self.open_stream(participant, cursor) {
+            // A call that was cancelled or failed in `check_read` has consumed its page.
+            let page = stream.next_page().await;
+            if let Some(range) = page.filter(|range| range.cursors().start == cursor) {
+                let range = self.continuity.check_read(&self.client, Ok(range)).await?;
+                self.sources.record_page(source, &range);
+                return Ok(range);
+            }
+            // This call has waited already.
+            wait_time = None;
+        }
+        (self.sources.continuation, self.sources.stream) = (None, None);
         if should_wait {
             tokio::time::sleep_until(self.sources.next_request_at).await;
         }
@@ -137,8 +171,9 @@ impl Feed {
         let first_height = client.find_first_proven_cursor().map(|first| first.height);
         let query = RangeQuery {
             cursor: Some(cursor),
-            wait_ms: (should_wait && certified.is_none())
-                .then_some(LONG_POLL_TIME.as_millis() as u64),
+            wait_ms: wait_time
+                .filter(|_| certified.is_none())
+                .map(|time| time.as_millis() as u64),
             certified_height: certified
                 .as_ref()
                 .map(|certified| certified.header().height),
@@ -161,26 +196,38 @@ impl Feed {
         let read = client.execute_read(&request, policy, check_response);
         let (source, range) = self.continuity.check_read(client, read.await).await?;
 
-        let (next_cursor, height) = (range.cursors().end, range.finalization().header().height);
-        let is_catching_up = !range.receipts().is_empty()
-            && height.0.saturating_sub(next_cursor.height.0) > MAX_FOLLOWER_LAG_BLOCKS;
-        self.sources = ProvenSources {
-            previous: Some(policy.preferred.unwrap_or(source)),
-            was_short: next_cursor.height <= height
-                && range.receipts().len() < MAX_PAGE_ENTRIES as usize,
-            is_catching_up,
-            probe_at: self.sources.probe_at,
-            probe: std::mem::take(&mut self.sources.probe),
-            next_request_at: if is_catching_up {
-                started_at
-            } else {
-                started_at + MIN_REQUEST_INTERVAL
-            },
+        let sources = &mut self.sources;
+        sources.record_page(source, &range);
+        sources.previous = Some(policy.preferred.unwrap_or(source));
+        sources.next_request_at = match sources.is_catching_up {
+            true => started_at,
+            false => started_at + MIN_REQUEST_INTERVAL,
         };
-        if next_cursor == cursor && !should_wait {
+        if range.cursors().end == cursor && !should_wait {
             tokio::time::sleep(IDLE_DELAY).await;
         }
         Ok(range)
+    }
+
+    /// Returns the end of the previous page, if that reached its certified block.
+    pub(crate) fn find_continuation_cursor(&self) -> Option<Cursor> {
+        self.sources.continuation.map(|(_, cursor)| cursor)
+    }
+
+    /// Returns the open stream or a new one, if this consumer may continue at `cursor` with it.
+    fn open_stream(
+        &mut self,
+        participant: ParticipantId,
+        cursor: Cursor,
+    ) -> Option<(ValidatorId, &mut PageStream)> {
+        let (sources, now) = (&mut self.sources, Instant::now());
+        let (source, _) = sources.continuation.filter(|&(_, end)| end == cursor)?;
+        if self.options.include_holds && sources.stream.is_none() && now >= sources.next_stream_at {
+            sources.stream = Some(PageStream::open(&self.client, source, participant, cursor));
+            sources.next_stream_at = now + LONG_POLL_TIME;
+            sources.next_request_at = sources.next_request_at.max(now) + MIN_REQUEST_INTERVAL;
+        }
+        Some((source, sources.stream.as_mut()?))
     }
 
     fn start_probe_if_due(&mut self) {

@@ -4,7 +4,7 @@
 //! without a closing resolution. Neither a clock nor a later header shows that. The pages must be of one
 //! chain, because a restart with data loss can put an acceptance at a cursor that an earlier page has passed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -15,10 +15,13 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::HoldOutcome;
+use crate::feed::LONG_POLL_TIME;
 use crate::{Client, ClientError, Feed, FeedOptions, TransferReceipt};
 
 /// The number of pages after which their chain is proven even without an expiry.
 const MAX_UNPROVEN_PAGES: usize = 128;
+/// About one second of blocks under the `high-throughput` profile.
+const MAX_RECENT_PAGES: usize = 16;
 
 /// The hold's entry, and its outcome.
 type WatchResult = Result<(FeedEntry, HoldOutcome), ClientError>;
@@ -43,6 +46,8 @@ impl Watch {
 struct State {
     /// By the hold's cursor.
     watches: BTreeMap<Cursor, Watch>,
+    /// With their arrival times. A hold's page can arrive before its acknowledgement, and so before its watch.
+    recent_pages: VecDeque<(Instant, VerifiedRange)>,
     /// It ends once no call waits.
     reader: Option<JoinHandle<()>>,
 }
@@ -54,7 +59,9 @@ impl State {
             watch.waiters.retain(|waiter| !waiter.is_closed());
             !watch.waiters.is_empty()
         });
-        self.reader.take_if(|_| self.watches.is_empty());
+        if self.watches.is_empty() {
+            *self = Self::default();
+        }
         self.watches.values().map(|watch| watch.next_cursor).min()
     }
 
@@ -66,6 +73,38 @@ impl State {
                 .hold
                 .is_some_and(|hold| end_time_ms > hold.deadline_ms)
         })
+    }
+
+    fn add_waiter(&mut self, cursor: Cursor, waiter: oneshot::Sender<WatchResult>) {
+        if let Some(watch) = self.watches.get_mut(&cursor) {
+            return watch.waiters.push(waiter);
+        }
+        let watch = Watch {
+            next_cursor: cursor,
+            hold: None,
+            waiters: vec![waiter],
+        };
+        let mut added = Self::default();
+        added.watches.insert(cursor, watch);
+        for (arrived_at, page) in &self.recent_pages {
+            // An older page can be of a chain that a restart has reversed. An expiry is left to
+            // the reader, which proves the pages' chain first.
+            if arrived_at.elapsed() < LONG_POLL_TIME
+                && page.cursors().end > cursor
+                && !added.has_due_hold(page)
+            {
+                added.apply_page(page);
+            }
+        }
+        self.watches.extend(added.watches);
+    }
+
+    fn add_page(&mut self, page: VerifiedRange) {
+        self.apply_page(&page);
+        if self.recent_pages.len() == MAX_RECENT_PAGES {
+            self.recent_pages.pop_front();
+        }
+        self.recent_pages.push_back((Instant::now(), page));
     }
 
     fn apply_page(&mut self, page: &VerifiedRange) {
@@ -141,17 +180,7 @@ impl HoldWatcher {
         let (waiter, result) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            let watch = Watch {
-                next_cursor: cursor,
-                hold: None,
-                waiters: Vec::new(),
-            };
-            state
-                .watches
-                .entry(cursor)
-                .or_insert(watch)
-                .waiters
-                .push(waiter);
+            state.add_waiter(cursor, waiter);
             if state.reader.as_ref().is_none_or(JoinHandle::is_finished) {
                 state.reader = Some(tokio::spawn(self.clone().read_pages()));
             }
@@ -208,26 +237,33 @@ impl HoldWatcher {
 
     async fn read_pages(self) {
         let mut blocks = BTreeSet::new();
-        let mut feed = self.client.open_feed(FeedOptions::default());
+        let options = FeedOptions {
+            include_holds: true,
+            ..FeedOptions::default()
+        };
+        let mut feed = self.client.open_feed(options);
         let (timeout, mut advanced_at) =
             (self.client.shared.options.submit_timeout, Instant::now());
         let find_next_cursor = || self.state.lock().find_next_cursor();
         while let Some(cursor) = find_next_cursor() {
+            // Skipping to a later hold would end the stream of pages.
+            let cursor = cursor.min(feed.find_continuation_cursor().unwrap_or(cursor));
             let result = self.read_page(&mut feed, cursor, &mut blocks).await;
             let mut state = self.state.lock();
             let last_error = match result {
                 Ok(page) => {
-                    state.apply_page(&page);
                     if !page.cursors().is_empty() {
                         advanced_at = Instant::now();
                     }
+                    state.add_page(page);
                     None
                 }
                 Err(ClientError::Timeout { last_error, .. }) => last_error,
                 Err(error @ ClientError::ChainReplaced(_)) => {
                     state.fail_watches(error, |_| true);
+                    state.recent_pages.clear();
                     blocks.clear();
-                    feed = self.client.open_feed(FeedOptions::default());
+                    feed = self.client.open_feed(options);
                     continue;
                 }
                 Err(error) => {

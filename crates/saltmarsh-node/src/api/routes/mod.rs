@@ -77,6 +77,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(ranges::get_past_balance_proof))
         .routes(routes!(ranges::get_head_proof))
         .routes(routes!(ranges::get_feed_proof))
+        .routes(routes!(ranges::stream_feed_proofs))
         .routes(routes!(ranges::get_statement_proof))
         .routes(routes!(proofs::build_bundle_proof))
         .routes(routes!(sessions::get_session_nonce))

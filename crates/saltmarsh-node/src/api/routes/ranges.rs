@@ -1,16 +1,25 @@
 //! Proofs that a page of a feed or a statement omits nothing, and proofs of past balances.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use axum::response::Response;
-use saltmarsh_api::{ErrorCode, MAX_WAIT_MS, ProofQuery, RangeQuery, StatementQuery, paths};
-use saltmarsh_types::{
-    AccountId, Cursor, Height, ParticipantId, RangePage, RangeProof, RangeSubject,
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::stream;
+use saltmarsh_api::stream::{Frame, PageFrame, PageStreamQuery};
+use saltmarsh_api::{
+    BINARY_CONTENT_TYPE, ErrorCode, MAX_PAGE_ENTRIES, MAX_WAIT_MS, ProofQuery, RangeQuery,
+    StatementQuery, paths,
 };
-use tokio::time::{Instant, timeout};
+use saltmarsh_types::{
+    AccountId, Cursor, Encode, Height, ParticipantId, RangePage, RangeProof, RangeSubject,
+};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::extract::{Binary, Path, Query};
 use super::statement::{check_bounds, resolve_range};
+use super::streaming::build_streamed_response;
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
 use crate::api::services::history::{ChainReader, authorize_signer};
@@ -34,6 +43,79 @@ pub(super) async fn get_feed_proof(
     Query(query): Query<RangeQuery>,
 ) -> ApiResult<Response> {
     serve_range(context, RangeSubject::Feed(participant), query).await
+}
+
+/// Proves a participant's feed from a cursor, with a page as soon as a block has a receipt. It needs protocol version 5.
+///
+/// The response ends after `wait_ms`, after a page without a head, or at an error, which the route of single pages reports.
+#[utoipa::path(get, path = paths::FEED_PROOF_STREAM, params(("participant" = u64, Path), PageStreamQuery),
+    responses((status = 200, description = "Frames of kind 1, each a range proof file with one page", body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn stream_feed_proofs(
+    context: RequestContext,
+    Path(participant): Path<ParticipantId>,
+    Query(query): Query<PageStreamQuery>,
+) -> ApiResult<Response> {
+    let wait_ms = check_range(
+        "wait_ms",
+        query.wait_ms.unwrap_or(MAX_WAIT_MS),
+        0,
+        MAX_WAIT_MS,
+    )?;
+    let (subject, deadline) = (
+        RangeSubject::Feed(participant),
+        Instant::now() + Duration::from_millis(wait_ms),
+    );
+    let cursor = check_cursor(&read_start(&context, subject)?.0, query.cursor)?;
+    let permit = context.reserve_units(&context.api.scans, 1)?;
+    let frames = stream::unfold(
+        (context, permit, Some(cursor)),
+        move |(context, permit, cursor)| async move {
+            let cursor = cursor.filter(|_| Instant::now() < deadline)?;
+            timeout_at(deadline, wait_for_receipt(&context, subject, cursor))
+                .await
+                .ok()?
+                .ok()?;
+            if context.node().is_stopping() {
+                return None;
+            }
+            let (frame, cursor) = build_page_frame(&context, subject, cursor).await.ok()?;
+            Some((Ok::<_, Infallible>(frame), (context, permit, cursor)))
+        },
+    );
+    let headers = [
+        (CONTENT_TYPE, BINARY_CONTENT_TYPE),
+        (CACHE_CONTROL, "no-store"),
+    ];
+    Ok((headers, build_streamed_response(frames)).into_response())
+}
+
+/// Also returns the end of the page, if that has a head.
+async fn build_page_frame(
+    context: &RequestContext,
+    subject: RangeSubject,
+    cursor: Cursor,
+) -> ApiResult<(Bytes, Option<Cursor>)> {
+    let (max_receipt_count, queued_at) = (MAX_PAGE_ENTRIES as usize, Instant::now());
+    let scan = context.run_scan(cursor.height, move |reader| async move {
+        let (reader, latest_start) = read_start(&reader.context, subject)?;
+        let certified = reader.get_header(reader.height())?;
+        let request = RangeRequest {
+            subject,
+            cursor,
+            end_height: None,
+            max_receipt_count,
+            latest_start,
+            wait_time: queued_at.elapsed(),
+        };
+        let page = RangeProver::new(&reader, &certified, request)?
+            .build_page()
+            .await?;
+        let end = (page.head.as_ref()).map(|head| Cursor::from_height(head.height.next()));
+        let mut frame = Vec::new();
+        PageFrame(attach_certificate(&reader, page)?.to_bytes().into()).write_frame(&mut frame);
+        Ok((reader.context.reserve_response_bytes(frame)?, end))
+    });
+    scan.await
 }
 
 /// Proves all settled transfers of an account from a cursor, with its balances. It needs protocol version 5.
@@ -97,7 +179,13 @@ fn build_response(
     if has_certificate {
         return reader.context.build_binary_response(&page);
     }
-    reader.context.build_binary_response(&RangeProof {
+    reader
+        .context
+        .build_binary_response(&attach_certificate(reader, page)?)
+}
+
+fn attach_certificate(reader: &ChainReader, page: RangePage) -> ApiResult<RangeProof> {
+    Ok(RangeProof {
         finalization: (*reader.find_finalization(page.claims.certified_height)?).clone(),
         pages: vec![page],
     })
@@ -215,11 +303,17 @@ fn resolve_cursor(
     query: &RangeQuery,
     first_height: Height,
 ) -> ApiResult<Cursor> {
-    let min_cursor = reader.state().get_first_entry_cursor().unwrap_or_default();
     let cursor = match query.from_time_ms {
-        Some(_) => Cursor::from_height(first_height),
-        None => query.cursor.unwrap_or(min_cursor),
+        Some(_) => Some(Cursor::from_height(first_height)),
+        None => query.cursor,
     };
+    check_cursor(reader, cursor)
+}
+
+/// Returns `cursor`, or by default the first that has a proof.
+fn check_cursor(reader: &ChainReader, cursor: Option<Cursor>) -> ApiResult<Cursor> {
+    let min_cursor = reader.state().get_first_entry_cursor().unwrap_or_default();
+    let cursor = cursor.unwrap_or(min_cursor);
     if cursor < min_cursor {
         let message = format!(
             "the range starts at cursor {cursor}, but protocol version 5 and its proofs start at {min_cursor}"

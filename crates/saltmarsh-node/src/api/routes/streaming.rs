@@ -6,7 +6,7 @@ use axum::BoxError;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, TryStream, stream};
+use futures_util::{Stream, StreamExt, TryStream, TryStreamExt, stream};
 
 /// The longest silence on a connection or event stream. Some firewalls drop them after 30 s.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -16,6 +16,8 @@ pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub fn build_streamed_response(
     chunks: impl TryStream<Ok = Bytes, Error: Into<BoxError>> + Send + 'static,
 ) -> Response {
+    // The server polls a body without any chunk again after its end.
+    let chunks = chunks.into_stream().fuse();
     ([("x-accel-buffering", "no")], Body::from_stream(chunks)).into_response()
 }
 
