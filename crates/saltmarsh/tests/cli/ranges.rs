@@ -417,3 +417,67 @@ async fn consumer_leaves_a_validator_that_proves_only_old_pages() {
     let heights = send_payments(&network);
     assert_eq!(read_heights(&mut feed, 3).await, heights);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consumer_of_holds_reads_streamed_pages_and_discards_those_after_an_omission() {
+    let network = start_version_5_network(1, 60_000);
+    // The counts of single pages and of streams, and the height before which streams omit the receipts.
+    let state = Arc::new([0; 3].map(AtomicUsize::new));
+    let proxy_state = state.clone();
+    let forward = move |url, mut request: Request<Incoming>| {
+        let (path, [page_count, stream_count, first_height]) =
+            (request.uri().path(), &*proxy_state);
+        if path.starts_with("/v1/proofs/feeds") && path.ends_with("/stream") {
+            stream_count.fetch_add(1, Ordering::SeqCst);
+            // This proxy forwards only complete responses.
+            let target = match first_height.load(Ordering::SeqCst) {
+                0 => request
+                    .uri()
+                    .to_string()
+                    .replace("wait_ms=2000", "wait_ms=200"),
+                height => format!("{path}?cursor={height}:0&wait_ms=200"),
+            };
+            *request.uri_mut() = target.parse().unwrap();
+        } else if path.starts_with("/v1/proofs/feeds") {
+            page_count.fetch_add(1, Ordering::SeqCst);
+        }
+        forward_request(url, request, false)
+    };
+    let participant = connect_through_handler(&network, 1, forward).await;
+    let [page_count, stream_count, first_height] = &*state;
+    let (started_at, mut cursor) = (Instant::now(), Cursor::default());
+    let open_feed = |cursor| {
+        participant.client().open_feed(FeedOptions {
+            cursor,
+            participant: Some(ParticipantId(0)),
+            include_holds: true,
+            ..FeedOptions::default()
+        })
+    };
+    // The validator must survive a response without any frame.
+    let mut idle_feed = open_feed(cursor);
+    for should_wait in [false, true] {
+        assert!(idle_feed.next_page(should_wait).await.unwrap().is_empty());
+    }
+    for should_omit in [false, true] {
+        loop {
+            let mut feed = open_feed(cursor);
+            assert!(feed.next_page(false).await.unwrap().is_empty());
+            let [first, _, last] = send_payments(&network);
+            first_height.store(
+                if should_omit { last as usize } else { 0 },
+                Ordering::SeqCst,
+            );
+            for count in [page_count, stream_count] {
+                count.store(0, Ordering::SeqCst);
+            }
+            assert_eq!(read_heights(&mut feed, 2).await, [first, last]);
+            cursor = feed.cursor();
+            let has_requested_page = page_count.load(Ordering::SeqCst) > 0;
+            if stream_count.load(Ordering::SeqCst) > 0 && has_requested_page == should_omit {
+                break;
+            }
+            assert!(started_at.elapsed() < TIMEOUT, "should_omit {should_omit}");
+        }
+    }
+}
