@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use saltmarsh_bench::check::Analysis;
 use saltmarsh_bench::clock::get_unix_ms;
 use saltmarsh_bench::history::{History, HoldEnd, HoldObservation, HoldParty};
-use saltmarsh_bench::network::Network;
-use saltmarsh_devnet::PortReservation;
+use saltmarsh_bench::workload::Workload;
+use saltmarsh_devnet::{NetworkLayout, PortReservation};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -526,11 +526,14 @@ fn both_banks_learn_each_hold_outcome_and_the_check_detects_altered_records() {
     };
     let accepted_index = find_index(false, |end| matches!(end, HoldEnd::Accepted(_)));
     let rejected_index = find_index(true, |end| matches!(end, HoldEnd::Rejected(..)));
-    let network = Network::open(&run.directory.path().join("output/network"), None, &[]).unwrap();
+    let directory = run.directory.path().join("output");
+    let workload = Workload::load(&directory.join("resolved-workload.toml"), &[]).unwrap();
+    let genesis =
+        saltmarsh_node::read_json(&NetworkLayout::new(&directory).get_genesis_file()).unwrap();
     let assert_violation = |expected: &str, alter_holds: &dyn Fn(&mut Vec<HoldObservation>)| {
         let mut history = run.history.clone();
         alter_holds(&mut history.holds);
-        let analysis = Analysis::new(&network.workload, &network.genesis, &history).unwrap();
+        let analysis = Analysis::new(&workload, &genesis, &history).unwrap();
         let messages = analysis.find_violations().list_messages();
         assert!(
             matches!(&messages[..], [message] if message.contains(expected)),
