@@ -179,3 +179,7 @@ One run each, with up to 59% steal time and peaks of 25, 25 and 35 s. The transp
 - **The last validator** was one machine with 53 to 58% steal time, which stayed in catch-up at 4 to 10 blocks per second.
 - **The outage** made the quorum depend on that machine, which was 25 blocks behind. No rule can carry the load then, but the failed terms and the slow catch-up are the product's.
   Once the others had returned, the chain carried up to 69,000 singles/s.
+
+## After the prepared handover and the warm connections: commit 892a605d
+
+The question: a handover with 13 validators is now shorter. Does that bring the p99 of 151 validators to 600 ms, and do the new rules for slow voters and for catch-up end the collapse after an outage?
