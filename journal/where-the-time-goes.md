@@ -183,3 +183,26 @@ One run each, with up to 59% steal time and peaks of 25, 25 and 35 s. The transp
 ## After the prepared handover and the warm connections: commit 892a605d
 
 The question: a handover with 13 validators is now shorter. Does that bring the p99 of 151 validators to 600 ms, and do the new rules for slow voters and for catch-up end the collapse after an outage?
+
+Nearly, and no. One run each, valid and with a passing history check, on new machines with up to 67% steal time. The changes were not measured separately here.
+
+| | 25,000 singles/s for 25 s | The same for 35 s, and 50 validators are down from 12 to 24 s | `reference` for 30 s |
+|---|---|---|---|
+| **Limit: p50; p99** | 238 to 292; 336 to 386 | | 388 to 435; 622 to 674 |
+| **Measured: p50; p99** | 344; **631** | 3,381; **24,196** | 399; **653** |
+| Goodput/s; refused batches | 24,690; 4 | 18,793; 235,890 | 10,202; 0 |
+| Submission to proposal: p50; p99 | 91; 217 | 2,280; 23,573 | 220; 446 |
+| Proposal to finality | 236; 413 | 554; 1,378 | 171; 223 |
+| Finality to verified acknowledgement | 12; 70 | 30; 478 | 3; 68 |
+| Median block voted by half; 90%; all | 72; 114; 430 | 83; 136; 497 | 51; 85; 126 |
+| Median block final at half; 90%; all | 238; 272; 7,147 | 688; 2,152; 4,299 | 190; 216; 253 |
+| Cores of the median validator; of the leader | 0.59; 0.85 | 0.55; 0.69 | 0.10; 0.13 |
+| Its consensus thread computes; lacks a core; waits | 21%; 7%; 72% | 19%; 4%; 77% | 7%; 1%; 92% |
+| Sent Mbit/s: median; most | 117; 327 | 135; 319 | 8; 21 |
+| Median RSS, MB | 447 | 620 | 142 |
+| Failed honest terms; longest gap | 0; 204 | 1; 4,911 | 0; 414 |
+
+- **At the peak,** most seconds had a p99 of 430 to 515. The two seconds after the tenfold step had 784 and 856, and the handover's second had 911.
+- **In the outage,** goodput stayed at 10,000 to 17,000/s while the slowest machine was needed, against 0 to 4,000 before. The smallest quarter of the participants had a p99 of 5.3 instead of 11.5 s.
+  Refusals took 1.7 instead of 17 s, and the rejoin 23 instead of 37 s. The first gap is unchanged, and the backlog drained at only 35,000/s.
+- These machines cannot show the outage on a network whose validators can all carry the load.
