@@ -91,7 +91,7 @@ fn batches_are_relayed_around_a_failed_link_to_the_leader() {
 
 fn run_overload(link_mbit_s: u32, transfers_per_s: u32) -> ScenarioReport {
     let report = run_scenario(&format!(
-        "none --validators 13 --term-duration-ms 60000 --duration-s 10 --link-mbit-s {link_mbit_s} --transfers-per-s {transfers_per_s}"
+        "none --validators 13 --term-duration-ms 60000 --duration-s 15 --link-mbit-s {link_mbit_s} --transfers-per-s {transfers_per_s}"
     ));
     assert!(report.load.refusal_count > 0, "{report}");
     let failed_count = report.count_failed_honest_terms();
