@@ -51,6 +51,16 @@ The simulator accepts a batch at once, while a stream confirms every 100 ms, so 
 
 The last row adds no request to an overload. It gains where the chain is idle: with validators that decline twice a second, a dispatcher delivers 1,078 instead of 152 batches in 4 s.
 
+## Copies after an overload
+
+The rule for moves also excluded a backup from copies, for 3 s after its last decline. An idle client's next batch then had no protection against a primary that drops it.
+The SDK's test of resumed copies failed in 38 of 100 runs before the changes for draining, and in none of 100 after them. A scripted dispatcher still sent no copy.
+
+| A recent decline prevents a copy | Result |
+|---|---|
+| Never | In the last test of the previous section, 375 instead of 1,078 batches are delivered. |
+| **While the client has declined or late batches** | That test passes, and the first batch after the backlog is copied. |
+
 ## Real processes
 
 No run met the targets, and only one was valid. Each had 13 emulated validators and 8 s of overload, at commit a2c12eb5, before the changes for draining.

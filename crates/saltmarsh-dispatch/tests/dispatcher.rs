@@ -293,6 +293,20 @@ fn occasional_batches_need_no_timeout_when_the_primary_drops_them() {
 }
 
 #[test]
+fn copies_resume_before_the_declines_of_an_overload_expire() {
+    for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
+        let validators = (0..VALIDATOR_COUNT).map(ValidatorId);
+        fixture.faults = validators.map(|id| (id, Fault::Decline)).collect();
+        fixture.submit_batches(8, 100);
+        fixture.faults.clear();
+        fixture.advance_time(2000);
+        let previous_count = fixture.batch_request_count;
+        fixture.submit_batches(1, 1);
+        assert_eq!(fixture.batch_request_count - previous_count, 2);
+    }
+}
+
+#[test]
 fn busy_client_replaces_a_faulty_primary() {
     use Fault::*;
     for fault in [Down, Silent, Drop, Withhold, Decline] {

@@ -248,12 +248,14 @@ impl Dispatcher {
         backups.into_iter()
     }
 
+    /// A recent decline excludes a backup only while the client has a backlog, so that copies resume afterwards (C1).
     pub(super) fn select_backup(&self, now: Time, submission: &Submission) -> Option<ValidatorId> {
+        let has_backlog = self.retries.peek(now).is_some() || self.has_late_batch(now);
         let is_usable = |&validator: &ValidatorId| {
             submission.find_attempt(validator).is_none()
                 && self.is_healthy(now, validator)
                 && self.validators.has_capacity(now, validator)
-                && self.accepts_late_batches(now, validator)
+                && (!has_backlog || self.accepts_late_batches(now, validator))
         };
         self.list_backups(now).find(is_usable)
     }
