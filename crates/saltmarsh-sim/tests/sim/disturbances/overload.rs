@@ -50,6 +50,7 @@ fn voters_that_are_slower_than_the_block_interval_replace_no_honest_leader() {
          --consensus-message-us 2000",
     );
     assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+    assert!(report.load.goodput_per_s > 20_000.0, "{report}");
 }
 
 #[test]
