@@ -125,6 +125,13 @@ Two reasoned leads were real. The tests are in `mixed_records.rs`, and both fail
 
 That rule is deleted, so a lost header of an import causes a gap too. An ambiguous block without a payment in the record is undecided.
 
+## A proof that outlived a restart record
+
+A run retried a row while the network restarted with data loss. **It then reported a reversed row as settled.** That needed a restart of 5 to 15 s, so the test failed only on a loaded machine: in 24 of 30 runs on six shared cores.
+
+After 5 s, a lookup first reads the restart records, and rolls the record back. The repeated lookup had no result, so the proof from before the restart still counted for 15 s.
+The process thus never compared the blocks that it had seen itself. A new restart record now discards that proof, and 30 of 30 runs pass. Test: `reports_no_row_as_settled_after_it_has_read_a_restart_record`.
+
 ## The failure of a test under load
 
 `reports_no_reversed_payment_as_settled_after_its_header_is_lost` failed once, because the outbox paid the reversed reference instead of refusing.

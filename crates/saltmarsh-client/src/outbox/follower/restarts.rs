@@ -28,6 +28,10 @@ impl Follower {
         finality.add_restart_history(&stored);
         let latest = self.client.adopt_latest_restarts().await?;
         let has_new_records = latest.records() != stored.records();
+        if has_new_records {
+            // The rollback corrects only the record. The next proof finds this process's reversed results.
+            self.history.anchors.lock().proven_at = None;
+        }
         if !has_new_records || self.apply_restarts(lookup, &stored, latest).await? {
             *self.restarts_checked_at.lock() = Some(requested_at);
         }

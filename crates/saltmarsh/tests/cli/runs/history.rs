@@ -209,6 +209,16 @@ fn sends_no_row_after_the_reversal_of_its_registration() {
 
 #[test]
 fn reports_no_row_as_settled_after_it_has_seen_a_reversal() {
+    check_retry_across_a_reversal(std::time::Duration::ZERO);
+}
+
+/// After 5 s the outbox checks the restart records again, before it compares any block.
+#[test]
+fn reports_no_row_as_settled_after_it_has_read_a_restart_record() {
+    check_retry_across_a_reversal(std::time::Duration::from_secs(5));
+}
+
+fn check_retry_across_a_reversal(restart_delay: std::time::Duration) {
     let (mut testbed, rows) = (Testbed::start(), "0,700,1,,,|1,700,2,,,");
     testbed.drain_account(1);
     testbed.back_up_validator();
@@ -216,6 +226,8 @@ fn reports_no_row_as_settled_after_it_has_seen_a_reversal() {
     testbed.proxy.hold_batches(0);
     let mut runs = [testbed.spawn_rows("a/1.csv may --retry-rejected", rows)];
     let batches = testbed.wait_for_batches(&mut runs);
+    testbed.stop_validator();
+    std::thread::sleep(restart_delay);
     testbed.restart_with_data_loss();
     testbed.release_batches(batches);
     let [output] = runs.map(wait_for_output);

@@ -117,6 +117,10 @@ impl Testbed {
         height
     }
 
+    pub fn stop_validator(&mut self) {
+        self.cluster.stop_all();
+    }
+
     /// Restarts the network from the backup, which reverses all later blocks.
     pub fn restart_with_data_loss(&mut self) {
         self.cluster.stop_all();
