@@ -196,20 +196,22 @@ impl Client {
             return Ok(());
         }
         let timeout = self.shared.options.read_timeout;
-        let _guard = tokio::time::timeout(timeout, chain_time.refresh_lock.lock())
-            .await
-            .map_err(|_| self.shared.dispatch.pool.build_timeout_error(timeout, None))?;
-        if chain_time.get_lag() > max_lag {
-            Box::pin(self.unpin_validator().verify_latest_blocks()).await?;
-            if !self.has_recent_block() {
-                // All the sources may be faulty.
-                self.poll_validators().await;
-            }
-            chain_time
-                .estimate
-                .lock()
-                .record_refresh(Instant::now(), get_unix_time_ms());
+        let guard = tokio::time::timeout(timeout, chain_time.refresh_lock.lock()).await;
+        // Callers get the lock one at a time, so `timeout` can elapse after a successful refresh.
+        if chain_time.get_lag() <= max_lag {
+            return Ok(());
         }
+        let pool = &self.shared.dispatch.pool;
+        let _guard = guard.map_err(|_| pool.build_timeout_error(timeout, None))?;
+        Box::pin(self.unpin_validator().verify_latest_blocks()).await?;
+        if !self.has_recent_block() {
+            // All the sources may be faulty.
+            self.poll_validators().await;
+        }
+        chain_time
+            .estimate
+            .lock()
+            .record_refresh(Instant::now(), get_unix_time_ms());
         Ok(())
     }
 

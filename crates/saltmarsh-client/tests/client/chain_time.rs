@@ -1,5 +1,6 @@
 //! Batch IDs while the local clock and the chain's time differ.
 
+use futures_util::FutureExt;
 use saltmarsh_api::paths;
 use saltmarsh_client::*;
 use saltmarsh_types::testing::build_transfer;
@@ -68,4 +69,25 @@ async fn one_reachable_validator_is_enough_for_an_id() {
     let fixture = Fixture::start(4).await;
     fixture.network.set_behavior(1..4, Behavior::Reset);
     fixture.client.generate_batch_id().await.unwrap();
+}
+
+#[tokio::test]
+async fn callers_that_wait_beyond_the_read_timeout_use_a_completed_refresh() {
+    // The refreshed time is valid for a third of `batch_ttl_ms`, which must exceed the read timeout.
+    let parameters = types::Parameters {
+        batch_ttl_ms: 3_600_000,
+        ..types::Parameters::default()
+    };
+    let fixture = Fixture::start_with_parameters(&[0; 4], parameters, |_| {}).await;
+    let client = &fixture.client;
+    let mut calls = [(); 3].map(|()| Box::pin(client.generate_batch_id()));
+    for call in &mut calls {
+        assert!(call.now_or_never().is_none());
+    }
+    let [refreshing, delayed, last] = calls;
+    refreshing.await.unwrap();
+    // `delayed` is ahead of `last` in the lock's queue, and is not polled until `last` has returned.
+    tokio::time::pause();
+    last.await.unwrap();
+    delayed.await.unwrap();
 }
