@@ -54,7 +54,7 @@ The first comparison of 0 and 200 consumers at 31 validators showed a p50 acknow
 thread had only 5% of the CPU samples, but the load generator parsed the pages on the threads that
 timed the acknowledgements. Two changes followed together: the consumers got their own thread and
 client, and a long poll past the tip no longer visits the scan thread before it waits. The difference
-then fell within the noise (`docs/feed.md`). The noise was as large as the first difference, so the
+then fell within the noise (`docs/reference/feed.md`). The noise was as large as the first difference, so the
 cause is not proven.
 
 At 151 validators, a 10 s run with 200 consumers passed the history check. The machine was saturated

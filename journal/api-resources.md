@@ -127,7 +127,7 @@ at 151 validators a proof adds a copy of 67 KB.
 
 The receipt trees of the 16 most recently used blocks are cached.
 
-The [reference workload](../docs/benchmarking.md) with 151 validators on the same machine, one run of 15 s each:
+The [reference workload](../docs/developers/benchmarking.md) with 151 validators on the same machine, one run of 15 s each:
 
 | `traffic` setting | Acknowledgement p50, ms | p99, ms | CPU per validator and block, ms |
 |---|---|---|---|

@@ -7,7 +7,7 @@ With 2,000 banks and 151 validators, that is up to 302,000 entries. The ledger a
 
 ## Rule
 
-A participant signs a server's nonce and the URL that it has dialed, and gets a token for an hour. [api.md](../docs/api.md#sessions) has the format.
+A participant signs a server's nonce and the URL that it has dialed, and gets a token for an hour. [api.md](../docs/reference/api.md#sessions) has the format.
 
 | Attempt | Why it fails |
 |---|---|

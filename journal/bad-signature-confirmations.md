@@ -28,7 +28,7 @@ The rule stays. The cached key is wrong exactly when a real application gets `in
 Two things remain open:
 
 - An application with an outdated key gets every batch refused, at f + 1 attempts each. The last option would bound that by one read per round trip.
-- An exact rule with one validator needs the key's digest in each [head](../docs/proof-format.md#13-entries-and-heads), which is a protocol change.
+- An exact rule with one validator needs the key's digest in each [head](../docs/reference/proof-format.md#13-entries-and-heads), which is a protocol change.
   A head after the batch's time would then prove the key, and the feed up to it the absence of an execution.
 
 `traffic.invalid_signature_ratio` of the peak workloads is 0.001, so their figures include this cost.

@@ -20,7 +20,7 @@ At the peak of 2,000 participants, about a third of all singles are alone in the
 
 ## The format
 
-[api.md](../docs/api.md#streaming-batches) defines it. These were the choices:
+[api.md](../docs/reference/api.md#streaming-batches) defines it. These were the choices:
 
 - **An acknowledgement omits the batches.** The alternative was one ordinary `Claims` per block, which repeats about 90 bytes per single.
   The client instead rebuilds those claims from its own batches, and passes them to the same verifier. An entry then has about 7 bytes.

@@ -36,6 +36,6 @@ block pays one round trip.
 **Feed.** A bundle proof per page excludes invented entries. Nothing in a header excludes omitted
 ones, short of downloading every block (500 KB/s, and other participants' data). Because entries are
 proven, the union of f + 1 validators' pages is complete. That costs 51 times the traffic at n = 151,
-so it was off by default at first. `bug-one-validator-falsifies-reads.md` reverses that.
+so it was off by default at first. `bugs/one-validator-falsifies-reads.md` reverses that.
 
 **Balances** have no proof, because the state root exists only at checkpoints. The same entry confirms them.

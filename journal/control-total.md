@@ -2,7 +2,7 @@
 
 ## Totals
 
-**Problem.** Release 0.4.0 guessed which rows were totals, from words and from sums ([history](bug-total-row-paid.md)). It still paid
+**Problem.** Release 0.4.0 guessed which rows were totals, from words and from sums ([history](bugs/total-row-paid.md)). It still paid
 `0,103,9.00,Carried forward` after 4.00 and 5.00, and refused a correct `Trailer rental`. Both files have the bytes of the opposite case.
 A file that was cut between two rows was paid in part, with exit code 0. Mapping its total did not help if the cut followed a section's sum,
 because the role `"total"` accepted the sum of a section too.

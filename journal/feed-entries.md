@@ -4,7 +4,7 @@
 
 A proof showed that a receipt exists, never that a page omits none. A consumer therefore merged the pages of f + 1 validators:
 about 280 requests per second with 151. Protocol version 5 gives each receipt two entries, which name the previous receipt of
-their feed and their account. [proof-format.md](../docs/proof-format.md#13-entries-and-heads) has the format.
+their feed and their account. [proof-format.md](../docs/reference/proof-format.md#13-entries-and-heads) has the format.
 
 Every validator hashes those entries for every transfer, and the target for a batched transfer is 0.7 µs in all.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 An instant-payment scheme lets the payee's bank refuse a payment. The funds must stay reserved until its answer or a deadline.
-[ledger.md](../docs/ledger.md#holds) has the rules. Three costs matter:
+[ledger.md](../docs/reference/ledger.md#holds) has the rules. Three costs matter:
 
 - Every debit must respect the payer's holds, and plain transfers may lose at most 5%.
 - Unfinalized blocks fork, so they must share the table.

@@ -227,7 +227,7 @@ Rejected on paper:
   A participant above its share would get refusals instead of expiries, but no more service.
 - **A rate that follows recent leaders' throughput,** as in Aardvark. Colluders can pad only in faulty terms.
 
-Runs of 12 s at 151 validators, in which no honest term failed. Those with seed 1 have `--onset-s 3`. `docs/relay.md` has the long runs.
+Runs of 12 s at 151 validators, in which no honest term failed. Those with seed 1 have `--onset-s 3`. `docs/developers/relay.md` has the long runs.
 
 | p99 | Seed 0, before | After | Seed 1, before | After |
 |---|---|---|---|---|

@@ -34,7 +34,7 @@ new model, because the voting model already lets each validator vote for any pro
 
 The models leave out durations, shards, rate limits, the admission window, ticket commitments, R6, catch-up
 before the first vote, the rules for serving clients, and changes of membership. They are written
-from `docs/protocol.md`, not extracted from the code. The simulator covers both gaps.
+from `docs/developers/protocol.md`, not extracted from the code. The simulator covers both gaps.
 
 ## Results
 

@@ -123,7 +123,7 @@ recur in 12 runs on two or four contended cores, or in 53 repetitions of its fir
 correct. The test now prints each run's output. In 4,275 further pairs of first runs of 500 rows, on 285 new networks that shared two contended cores with
 them, exactly one run of each pair paid the file. A review of that version's code, by a model, found no order in which both runs lose the
 journal's lock: the second can lock it only after the first, which holds the lock, has written to it. Only three reads at the start precede the results file, and the
-test's own reads succeeded at that time, so a silent network seemed unlikely. But [one without a first block](bug-killed-runs-test-precedes-first-block.md) answered those reads too.
+test's own reads succeeded at that time, so a silent network seemed unlikely. But [one without a first block](bugs/killed-runs-test-precedes-first-block.md) answered those reads too.
 
 Catching up scans every block since the record's position, at the feed's 48,000 to 64,000 payments/s. An index of
 blocks by signer would remove the scan.

@@ -6,7 +6,7 @@ Releases 0.1.0 to 0.4.0 inferred whether a row was new, from file names, modific
 ([history](payment-file-history.md)). The next payroll and a copy of the last one can have the same bytes, so every rule was wrong for some input.
 Release 0.4.0 listed 13 known issues in which a file paid twice, paid a total, paid in part, or reported an unpaid row as settled. Its last fixes added new ones.
 
-The user now declares the identity, and the chain stores it. `docs/payment-files.md` has the rules. A run keeps no local state: each status is a function of the
+The user now declares the identity, and the chain stores it. `docs/participants/payment-files.md` has the rules. A run keeps no local state: each status is a function of the
 file and of the attempts that the chain has for a reference.
 
 ## Derivations

@@ -52,8 +52,8 @@ Fifty validators could end 10,500 epochs a day.
 
 ## Version 4
 
-It has four rules, each for one defect: [concurrent proposals](bug-second-proposal-repeats-issuance.md), [a replaced authority](bug-proposal-after-set-keys.md), [a pending replacement](bug-scheme-change-reinstates-retired-keys.md)
-and [expired proposals](bug-authority-submit-misses-the-result.md). No format of a set, header or proof changed. The program, the Python SDK and
+It has four rules, each for one defect: [concurrent proposals](bugs/second-proposal-repeats-issuance.md), [a replaced authority](bugs/proposal-after-set-keys.md), [a pending replacement](bugs/scheme-change-reinstates-retired-keys.md)
+and [expired proposals](bugs/authority-submit-misses-the-result.md). No format of a set, header or proof changed. The program, the Python SDK and
 `verify_proof.py` of release 0.3.0 paid, read and verified on a version 4 network. That release cannot audit it or propose changes to it.
 
 The directory's version rose with it, so a validator cannot return to 0.3.0 after its first start. In the scenario `rolling` of `tools/check_upgrade.sh`, seven validators

@@ -1,6 +1,6 @@
 # How the outbox repairs its payment record
 
-**Problem.** The repair of the record had [five faults](bug-gap-closed-against-stale-position.md), and each had its own patch.
+**Problem.** The repair of the record had [five faults](bugs/gap-closed-against-stale-position.md), and each had its own patch.
 A review then found five more. Each test below is in `tests/cli/outbox/repairs.rs`, and failed before the change.
 
 | Sequence | Result | Test |

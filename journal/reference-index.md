@@ -19,7 +19,7 @@ The search is a filter of the feed, so paging, token scopes, proofs and failover
 ## Measurements
 
 One validator, 100,004,001 transfers with random references in 25,081 blocks, on 32 cores with a load average of 50 to 60.
-`docs/feed.md` has the results.
+`docs/reference/feed.md` has the results.
 
 - The load ran at about 400,000 transfers/s, and the throttled indexer fell a fifth of the history behind. The first
   hundred searches afterwards had a median of 138 ms and a maximum of 6.7 s; the next hundred, 6.8 and 18 ms.

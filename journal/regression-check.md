@@ -34,7 +34,7 @@ P7 permits that answer during backfill, but the checker expects `history_unavail
 
 A run with 31 restores of backups and no other fault reproduced it: 11 answers within 1.3 s. Release 0.4.0 gave none in one equal run beside it,
 which does not decide whether this is a regression. The suspected cause is older: a pruned window of a restored backup
-[stays marked as pruned](bug-pruned-gap-never-backfilled.md) until backfill stores its first block. It is not fixed.
+[stays marked as pruned](bugs/pruned-gap-never-backfilled.md) until backfill stores its first block. It is not fixed.
 
 ## Latency against release 0.4.0
 

@@ -7,7 +7,7 @@ views and timestamps. Its archive compared views in three places, copied each ov
 with a marker. Each step needed a successful read, so each had a retry state, and one of those states was lost at a process restart.
 A reversed data directory stayed valid until a peer contradicted it.
 
-The [restart record](../docs/proof-format.md#restart-records) names the height at which the chains diverge. This page is about applying it to stored data.
+The [restart record](../docs/reference/proof-format.md#restart-records) names the height at which the chains diverge. This page is about applying it to stored data.
 
 ## The data directory
 

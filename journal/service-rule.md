@@ -7,7 +7,7 @@
 The [earlier detector](censorship.md) had to be exact, so it had exemptions, and a leader could produce each one.
 Now a majority must suspect a leader. A verdict may therefore be wrong, but 76 of 101 honest validators must see
 the harm. Two facts shape the design: a faulty leader needs to serve only 26 honest validators, and faulty validators
-need to mislead only 26. `docs/relay.md` has the rules. All runs are `saltmarsh-sim scenario`, one per value, at
+need to mislead only 26. `docs/developers/relay.md` has the rules. All runs are `saltmarsh-sim scenario`, one per value, at
 10,000 transfers/s on 100 Mbit/s links.
 
 ## Who holds a batch

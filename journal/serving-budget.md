@@ -68,6 +68,6 @@ p99 covers the acknowledgements from the start of the fault until then.
 | Emulated WAN, 100 Mbit/s | 20.0 | 776 |
 | The same, while 8 validators flood the sync lane | 20.8 | 984 |
 
-The [workload](../docs/benchmarking.md) is `rejoin.toml` with `network.validators=31`, `network.history_blocks=1832`
+The [workload](../docs/developers/benchmarking.md) is `rejoin.toml` with `network.validators=31`, `network.history_blocks=1832`
 and `fault.0.validators=29-30`. That chain ends 808 full blocks after a checkpoint, as one of an hour does.
 The largest RSS was 127 MB.

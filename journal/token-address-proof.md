@@ -1,7 +1,7 @@
 # A validator proves its address before it gets a token
 
 **Problem.** A new client knows only genesis. It sent its token to the address there, whoever held it by then, because every route that could
-[reveal a move](bug-moved-validator.md) needed the token.
+[reveal a move](bugs/moved-validator.md) needed the token.
 
 **Rule.** An endpoint without `url` gets the token only on a connection on which the validator has signed a nonce and the dialed address.
 

@@ -22,7 +22,7 @@ program=$CARGO_TARGET_DIR/release/saltmarsh
 name=$("$program" --version | tr ' ' -)-$(rustc --print host-tuple)
 mkdir "$work_directory/$name"
 cp "$program" "$work_directory/$name"
-git ls-files -z LICENSE '*.md' deploy docs test-vectors tools/verify_proof.py |
+git ls-files -z LICENSE '*.md' ':!journal' deploy docs test-vectors tools/verify_proof.py |
     xargs -0 cp --parents --target-directory "$work_directory/$name"
 
 cd "$work_directory/output"

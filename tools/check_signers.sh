@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tests keys against other implementations: the PKCS#11 token Kryoptic, OpenSSL and Java. It runs the
-# `sh` examples of docs/keys.md and docs/http-payments.md.
+# `sh` examples of docs/participants/keys.md and docs/participants/http-payments.md.
 #
 # Usage: tools/check_signers.sh SALTMARSH_PROGRAM
 # Needs Cargo, curl, jq, pkg-config and micromamba, which installs OpenSSL and Java from conda-forge
@@ -34,7 +34,7 @@ build_token() {
 }
 
 run_examples() {
-    awk '/^```sh$/ { is_code = 1; next } /^```$/ { is_code = 0 } is_code' "$repository/docs/$1" >examples.sh
+    awk '/^```sh$/ { is_code = 1; next } /^```$/ { is_code = 0 } is_code' "$repository/docs/participants/$1" >examples.sh
     bash -euo pipefail examples.sh
 }
 

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.*;
 import java.util.regex.Pattern;
 
-/** Pays over HTTP with the standard library of Java 24 or later. docs/http-payments.md explains it. */
+/** Pays over HTTP with the standard library of Java 24 or later. docs/participants/http-payments.md explains it. */
 public class Pay {
     private static final String USAGE = """
             Usage: java Pay.java generate-key KEY_FILE
@@ -67,7 +67,7 @@ public class Pay {
         return bytes.toByteArray();
     }
 
-    /** Returns the exit code that docs/http-payments.md lists for the validator's answer. */
+    /** Returns the exit code that docs/participants/http-payments.md lists for the validator's answer. */
     static int submitBatch(byte[] batch, String url, String token) throws InterruptedException {
         var request = HttpRequest.newBuilder(URI.create(url + "/v1/batches?wait_ms=30000"))
                 .header("Authorization", "Bearer " + token)

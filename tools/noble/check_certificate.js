@@ -1,6 +1,6 @@
 // Checks the signatures of a proof's certificate with @noble/post-quantum, which shows that votes
 // are standard Falcon or ML-DSA-44 signatures. It checks neither the header nor the claims.
-// The offsets follow sections 4 to 6 and 13 of docs/proof-format.md.
+// The offsets follow sections 4 to 6 and 13 of docs/reference/proof-format.md.
 
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";

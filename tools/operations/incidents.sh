@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Causes each incident of docs/incidents.md, follows its procedure and checks the result.
+# Causes each incident of docs/operators/incidents.md, follows its procedure and checks the result.
 # tools/check_operations.sh sources this file.
 
 export PARTICIPANT=1 ACCOUNT=2 SIGNER_ID=3 FORK_COPY=forked-data

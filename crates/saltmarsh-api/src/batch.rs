@@ -313,7 +313,7 @@ pub struct GuardJson {
 pub struct BatchJson {
     pub participant: ParticipantId,
     pub batch_id: BatchId,
-    /// The encoded `Authorization` of `docs/proof-format.md`, in hexadecimal: the approvals that
+    /// The encoded `Authorization` of `docs/reference/proof-format.md`, in hexadecimal: the approvals that
     /// replace the signature of the authority.
     #[serde(
         default,
@@ -336,7 +336,7 @@ pub struct BatchJson {
     /// The body of transfers is `participant` (4 bytes, big-endian), `batch_id` (16 bytes), a zero
     /// byte, the transfer count, and each transfer: `payer`, `payee`, `amount`, and either a zero
     /// byte or the byte 1 and the 16 bytes of `reference`. The count, accounts and amount are
-    /// unsigned LEB128. `docs/proof-format.md` defines the other bodies.
+    /// unsigned LEB128. `docs/reference/proof-format.md` defines the other bodies.
     #[serde(with = "json::hex_bytes")]
     pub signature: Bytes,
 }

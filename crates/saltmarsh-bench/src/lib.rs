@@ -1,5 +1,5 @@
 //! The workload runner: real validator processes, seeded traffic through the public API, injected
-//! faults, and a check of the recorded history. `docs/benchmarking.md` is its manual.
+//! faults, and a check of the recorded history. `docs/developers/benchmarking.md` is its manual.
 
 pub mod check;
 pub mod clock;

@@ -3,7 +3,7 @@
 //! A stopped validator is one of the f faulty ones, so fewer of the others can lie. An unreachable one
 //! may be honest and cut off, so a read omits at most one. Two always remain, because a validator that
 //! has moved looks stopped while another one withholds that transition. See
-//! `journal/bug-one-validator-falsifies-reads.md`.
+//! `journal/bugs/one-validator-falsifies-reads.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

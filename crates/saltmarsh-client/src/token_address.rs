@@ -1,7 +1,7 @@
 //! The published address to which a validator's token may be sent.
 //!
 //! The thief of an administration key can publish any `api_url`, but only together with a voting key
-//! of their own, because that key signs the descriptor too. See `journal/bug-moved-validator.md`.
+//! of their own, because that key signs the descriptor too. See `journal/bugs/moved-validator.md`.
 
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::Validator;

@@ -35,7 +35,9 @@ pub enum EngineError {
         "this validator has signed the restart block {digest}, and must not vote before that block is final; run `saltmarsh validator recover finish` with a quorum of votes"
     )]
     UnfinishedRestart { digest: Digest },
-    #[error("{0}; keep the data directory, and follow \"A forked chain\" in docs/incidents.md")]
+    #[error(
+        "{0}; keep the data directory, and follow \"A forked chain\" in docs/operators/incidents.md"
+    )]
     Forked(Box<Fork>),
     /// The caller stores the history with the keys, and opens the engine again with it.
     #[error(

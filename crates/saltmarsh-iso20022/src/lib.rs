@@ -1,4 +1,4 @@
-//! Translates between ISO 20022 messages and the ledger. See `docs/iso20022.md`.
+//! Translates between ISO 20022 messages and the ledger. See `docs/participants/iso20022.md`.
 //!
 //! [`parse_message`] turns a payment message into a payment file, which a run then pays. The writers
 //! produce status reports, statements and notifications.

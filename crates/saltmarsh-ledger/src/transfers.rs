@@ -1,4 +1,4 @@
-//! Executes transfers, linked groups, holds and resolutions. `docs/ledger.md` lists their rejections in order.
+//! Executes transfers, linked groups, holds and resolutions. `docs/reference/ledger.md` lists their rejections in order.
 
 use saltmarsh_types::{
     AccountId, AccountStatus, Batch, Cursor, Decision, Operation, Outcome, ParticipantId, Transfer,

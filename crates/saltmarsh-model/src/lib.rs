@@ -1,4 +1,4 @@
-//! Exhaustive models of `docs/protocol.md` for four validators, one of which is Byzantine.
+//! Exhaustive models of `docs/developers/protocol.md` for four validators, one of which is Byzantine.
 //!
 //! Only the three honest validators have state. The Byzantine one signs every vote and controls the
 //! network, so a certificate exists once two honest validators have signed it, and an existing

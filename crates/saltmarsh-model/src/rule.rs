@@ -1,6 +1,6 @@
 //! The rules that a model can run without.
 
-/// A rule of `docs/protocol.md`. Each description states the behavior without the rule.
+/// A rule of `docs/developers/protocol.md`. Each description states the behavior without the rule.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
     /// A certificate has q - 1 signers.

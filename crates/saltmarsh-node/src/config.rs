@@ -184,7 +184,7 @@ impl StorageConfig {
     }
 }
 
-/// Fixed rates of catch-up. Without them, it uses the links' spare capacity (`docs/catch-up.md`).
+/// Fixed rates of catch-up. Without them, it uses the links' spare capacity (`docs/developers/catch-up.md`).
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CatchUpConfig {

@@ -1,7 +1,7 @@
 //! Payment files: CSV exports whose rows are each paid once.
 //!
 //! The user names a file's payments with a [`RunId`], and the chain binds that name to them. [`input`]
-//! parses the file, and a [`Run`] checks, registers and sends it. See `docs/payment-files.md`.
+//! parses the file, and a [`Run`] checks, registers and sends it. See `docs/participants/payment-files.md`.
 
 mod duplicates;
 mod error;

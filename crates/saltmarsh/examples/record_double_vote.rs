@@ -1,5 +1,5 @@
 //! Gives a stopped validator of a test network evidence of double signing, to rehearse the procedure
-//! of `docs/incidents.md`: `record_double_vote VALIDATORS_FILE SIGNER_KEY_DIRECTORY DATA_DIRECTORY`.
+//! of `docs/operators/incidents.md`: `record_double_vote VALIDATORS_FILE SIGNER_KEY_DIRECTORY DATA_DIRECTORY`.
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The JSON trust anchors of offline verification, in exactly the forms of `docs/proof-format.md`.
+//! The JSON trust anchors of offline verification, in exactly the forms of `docs/reference/proof-format.md`.
 
 use std::path::Path;
 

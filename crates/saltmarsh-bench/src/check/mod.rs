@@ -1,4 +1,4 @@
-//! The history check. `docs/benchmarking.md` lists the checks.
+//! The history check. `docs/developers/benchmarking.md` lists the checks.
 //!
 //! It shares no execution logic with the validator, so that one bug cannot hide in both.
 

@@ -1,6 +1,6 @@
 //! Pays each reference once, whatever happens to local files, and however many hosts pay it.
 //!
-//! The chain enforces that: see `docs/outbox.md`. The outbox stores no unfinished payment. The caller
+//! The chain enforces that: see `docs/participants/outbox.md`. The outbox stores no unfinished payment. The caller
 //! stores its payments, and repeats a call after any error or crash.
 //!
 //! ```no_run

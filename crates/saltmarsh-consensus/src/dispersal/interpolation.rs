@@ -2,7 +2,7 @@
 //!
 //! The library's decoder computes the parity shards too, but returns only the data shards, so checking
 //! the shard root would take a further encoding (`journal/dispersal.md`). The points are those of
-//! "Shards" in `docs/protocol.md`.
+//! "Shards" in `docs/developers/protocol.md`.
 
 use reed_solomon_simd::engine::{Engine, GF_MODULUS, GfElement, ShardsRefMut, tables};
 use saltmarsh_crypto::parallel;

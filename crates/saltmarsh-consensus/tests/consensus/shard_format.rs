@@ -1,4 +1,4 @@
-//! The shard format of `docs/protocol.md`, implemented without the Reed-Solomon library.
+//! The shard format of `docs/developers/protocol.md`, implemented without the Reed-Solomon library.
 //!
 //! `shard_root` is part of every block's digest, so a library update must not change these bytes.
 

@@ -1,5 +1,5 @@
 //! The component of the sync thread: catch-up, snapshot download, backfill, and serving them.
-//! `docs/catch-up.md` describes the protocol.
+//! `docs/developers/catch-up.md` describes the protocol.
 //!
 //! Nothing is stored or imported before it is authenticated, and nothing unsolicited is retained.
 

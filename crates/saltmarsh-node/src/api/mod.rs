@@ -1,4 +1,4 @@
-//! The HTTP API. `docs/api.md` describes it.
+//! The HTTP API. `docs/reference/api.md` describes it.
 //!
 //! Each layer imports only those below it:
 //!

@@ -10,7 +10,7 @@ use crate::error::{NodeError, Result};
 
 const BUCKET_SCHEME: &str = "s3://";
 
-/// Where sealed history is stored. `docs/archive.md` describes it.
+/// Where sealed history is stored. `docs/operators/archive.md` describes it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveConfig {

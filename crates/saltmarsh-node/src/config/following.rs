@@ -1,4 +1,4 @@
-//! The sections that connect followers to their sources (`docs/followers.md`).
+//! The sections that connect followers to their sources (`docs/operators/followers.md`).
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;

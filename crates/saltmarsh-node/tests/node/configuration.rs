@@ -107,7 +107,7 @@ fn sizes_that_an_earlier_release_generated_are_derived() {
 
 #[test]
 fn documented_configuration_shows_the_defaults() {
-    let (_, example) = include_str!("../../../../docs/node.md")
+    let (_, example) = include_str!("../../../../docs/operators/node.md")
         .split_once("```toml")
         .unwrap();
     let (example, _) = example.split_once("```").unwrap();

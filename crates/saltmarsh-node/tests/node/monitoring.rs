@@ -9,7 +9,7 @@ use crate::support::*;
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
-const RUNBOOKS: &str = include_str!("../../../../docs/runbooks.md");
+const RUNBOOKS: &str = include_str!("../../../../docs/operators/runbooks.md");
 
 async fn get_participation(endpoint: &Endpoint) -> ParticipationResponse {
     fetch_json(endpoint.build_get(paths::PARTICIPATION, &[])).await
@@ -91,7 +91,7 @@ fn each_alert_links_to_a_runbook() {
     assert!(!rules.is_empty());
     for rule in rules {
         let (_, anchor) = rule
-            .split_once("runbook_url: docs/runbooks.md#")
+            .split_once("runbook_url: docs/operators/runbooks.md#")
             .expect(rule);
         assert!(anchors.contains(&anchor.trim().into()), "{rule}");
     }

@@ -135,7 +135,7 @@ async fn metrics_count_votes_bytes_and_latencies() {
             "{series} in\n{text}"
         );
     }
-    let manual = include_str!("../../../../docs/api.md");
+    let manual = include_str!("../../../../docs/reference/api.md");
     for line in text
         .lines()
         .filter_map(|line| line.strip_prefix("# TYPE saltmarsh_"))
@@ -143,7 +143,7 @@ async fn metrics_count_votes_bytes_and_latencies() {
         let (name, _) = line.split_once(' ').unwrap();
         assert!(
             manual.contains(&format!("`{name}")),
-            "docs/api.md lacks the metric {name}"
+            "docs/reference/api.md lacks the metric {name}"
         );
     }
 }

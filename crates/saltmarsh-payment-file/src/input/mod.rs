@@ -1,4 +1,4 @@
-//! Parses and checks a payment file. `docs/payment-file-format.md` describes the format.
+//! Parses and checks a payment file. `docs/reference/payment-file-format.md` describes the format.
 //!
 //! [`parse_payment_file`] returns a [`PaymentFile`] only if every row is valid and has one
 //! interpretation. [`PaymentFile::check_control_total`] then checks that the file is complete.

@@ -1,4 +1,4 @@
-//! Payment files that releases 0.1.0 to 0.4.0 paid or began. `docs/migration.md` describes the rules.
+//! Payment files that releases 0.1.0 to 0.4.0 paid or began. `docs/participants/migration.md` describes the rules.
 //!
 //! A run calls only [`check_journal`] and `check_legacy_payments`, which can only refuse.
 //! [`Migration`] reads the old formats, and sends nothing.

@@ -1,4 +1,4 @@
-//! Finality proofs and their offline verification, as specified in `docs/proof-format.md`.
+//! Finality proofs and their offline verification, as specified in `docs/reference/proof-format.md`.
 //!
 //! A decoded [`Proof`] or [`Claims`] is untrusted. Only the `Verified*` types, which have no public
 //! constructor other than verification, hold authenticated values.

@@ -1,4 +1,4 @@
-//! The model of entries, entry values and heads, from section 13 of `docs/proof-format.md`.
+//! The model of entries, entry values and heads, from section 13 of `docs/reference/proof-format.md`.
 
 use std::collections::{HashMap, HashSet};
 

@@ -1,4 +1,4 @@
-//! The sequential ledger model of `docs/ledger.md`, for transfers.
+//! The sequential ledger model of `docs/reference/ledger.md`, for transfers.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 

@@ -1,4 +1,4 @@
-//! The model of keys, suspensions and the authority, from `docs/ledger.md` and `docs/authority.md`.
+//! The model of keys, suspensions and the authority, from `docs/reference/ledger.md` and `docs/operators/authority.md`.
 
 use anyhow::{Result, bail};
 

@@ -1,4 +1,4 @@
-//! The formats of `docs/proof-format.md`. Only Falcon-512 signatures can be verified.
+//! The formats of `docs/reference/proof-format.md`. Only Falcon-512 signatures can be verified.
 
 pub mod acknowledgement;
 pub mod batch;

@@ -1,4 +1,4 @@
-//! Derives each signer's guard from the unfiltered feed, as `docs/ledger.md` describes it.
+//! Derives each signer's guard from the unfiltered feed, as `docs/reference/ledger.md` describes it.
 
 use std::collections::HashMap;
 

@@ -1,4 +1,4 @@
-//! The files and transfers of releases before 0.5.0. `docs/migration.md` describes the rules.
+//! The files and transfers of releases before 0.5.0. `docs/participants/migration.md` describes the rules.
 //!
 //! Paying uses only [`Legacy::check_queue`] and [`LegacyPayments::check_payments`], which can only refuse.
 //! The other methods serve `saltmarsh migrate`.

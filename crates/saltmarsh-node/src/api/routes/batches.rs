@@ -112,7 +112,7 @@ pub(super) async fn submit_batch(
 
 /// Submits many signed batches, and acknowledges them per block.
 ///
-/// Both bodies are sequences of binary frames, which `docs/api.md` defines. If the request has a
+/// Both bodies are sequences of binary frames, which `docs/reference/api.md` defines. If the request has a
 /// `Content-Length`, the response starts after its body. Otherwise it starts at once.
 #[utoipa::path(post, path = paths::BATCH_STREAM, params(StreamQuery),
     request_body(content((Binary = "application/octet-stream"))),

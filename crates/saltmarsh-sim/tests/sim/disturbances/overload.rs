@@ -1,6 +1,6 @@
 //! Faulty validators or a backlog together with starved threads or a saturated link.
 //!
-//! Each test with `should_panic` is an expected failure. `journal/bug-faults-during-overload.md` has the measured values.
+//! Each test with `should_panic` is an expected failure. `journal/bugs/faults-during-overload.md` has the measured values.
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::run_scenario;
 
-/// The time bound of `docs/protocol.md`, for the first faulty leader and for each further one in a row.
+/// The time bound of `docs/developers/protocol.md`, for the first faulty leader and for each further one in a row.
 const FIRST_LEADER_GAP: Duration = Duration::from_secs(2);
 const FURTHER_LEADER_GAP: Duration = Duration::from_millis(1200);
 

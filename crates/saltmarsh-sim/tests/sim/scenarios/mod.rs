@@ -185,7 +185,7 @@ fn consecutive_failures_stay_within_the_bounds() {
 }
 
 /// A leader that fails as late as possible costs more than T, so long runs of them exceed the bounds
-/// of [`list_violations`]. The time bound of `docs/protocol.md` holds for any number.
+/// of [`list_violations`]. The time bound of `docs/developers/protocol.md` holds for any number.
 #[test]
 fn each_consecutive_failure_stays_within_the_time_bound() {
     let leader_counts = (0..4).into_par_iter().map(|seed| {

@@ -1,7 +1,7 @@
 //! The bounds without the allowances of the parent module, and known violations of them.
 //!
 //! Each test with `should_panic` is an expected failure: it asserts the right behavior, which the system lacks.
-//! `journal/bug-eased-tests.md` has the measured values.
+//! `journal/bugs/eased-tests.md` has the measured values.
 
 use std::time::Duration;
 

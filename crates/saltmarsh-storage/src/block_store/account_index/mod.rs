@@ -1,5 +1,5 @@
 //! The account index: for each window of blocks, every account's net balance change and the blocks
-//! that name it. `docs/feed.md` specifies the format.
+//! that name it. `docs/reference/feed.md` specifies the format.
 //!
 //! A file is immutable and derived from its window's blocks alone. A lookup that finds damage
 //! removes the file, so losing any file costs time and never changes an answer.

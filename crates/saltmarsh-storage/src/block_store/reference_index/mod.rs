@@ -1,5 +1,5 @@
 //! The reference index: the blocks that may contain a transfer with a given reference.
-//! `docs/feed.md` specifies the format.
+//! `docs/reference/feed.md` specifies the format.
 //!
 //! A file is an immutable sorted run, derived from an aligned range of blocks. Sixteen runs of one
 //! level are merged into one of the next. A read that finds damage removes the file, so losing any

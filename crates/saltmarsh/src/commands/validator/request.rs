@@ -158,7 +158,7 @@ impl EntryChange {
                 && earlier_keys.any(|key| *key.public_key() == member.voting_key)
             {
                 print_diagnostic!(
-                    "warning: {} has keys of an earlier request. If you signed that one as a replacement, an update may not revoke it; see \"A stolen voting or transport key\" in docs/incidents.md",
+                    "warning: {} has keys of an earlier request. If you signed that one as a replacement, an update may not revoke it; see \"A stolen voting or transport key\" in docs/operators/incidents.md",
                     directory.path().display()
                 );
             }
