@@ -1,8 +1,23 @@
 //! The account index: for each window of blocks, every account's net balance change and the blocks
-//! that name it. `docs/reference/feed.md` specifies the format.
+//! that name it.
 //!
 //! A file is immutable and derived from its window's blocks alone. A lookup that finds damage
 //! removes the file, so losing any file costs time and never changes an answer.
+//!
+//! # Format
+//!
+//! `account-index/WINDOW.index` covers 1,024 blocks. Integers are big-endian. An account's key is
+//! `min(account, account_count)`, its page is `key % page_count`, and its slot is `key / page_count`.
+//!
+//! | Part | Contents |
+//! |---|---|
+//! | Header | `page_count u32`, `account_count u32`, checksum |
+//! | Table | Each page's start and end offsets, `u32` |
+//! | Page | Records in order of slot, checksum |
+//! | Record | Varints: the slot's difference from the previous one, the zigzag net change, the size of the list, and the list of differences between block offsets |
+//!
+//! A checksum is the CRC-32 of `SM1:AIDX`, the network ID, `window u64`, `page u32` (all ones for the
+//! header) and the contents.
 
 mod build;
 

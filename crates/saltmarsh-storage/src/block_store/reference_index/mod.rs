@@ -1,9 +1,18 @@
 //! The reference index: the blocks that may contain a transfer with a given reference.
-//! `docs/reference/feed.md` specifies the format.
 //!
 //! A file is an immutable sorted run, derived from an aligned range of blocks. Sixteen runs of one
 //! level are merged into one of the next. A read that finds damage removes the file, so losing any
 //! file costs time and never changes an answer.
+//!
+//! # Format
+//!
+//! `reference-index/HEIGHT-LEVEL.index` covers 32 blocks at level 0, and 131,072 at level 3.
+//!
+//! | Part | Contents |
+//! |---|---|
+//! | Entry | The high 36 bits of the reference's SipHash-1-3 with a zero key, followed by the block's offset in `5 + 4 × level` bits |
+//! | Page | Ascending entries as varint differences, the first from -1; zeros up to 4,092 bytes, except in the last page; checksum |
+//! | Checksum | The CRC-32 of `SM3:RIDX`, the digest of the file's last block, `level u8`, `is_last_page u8`, `page u64` and the contents |
 
 mod build;
 mod pages;
