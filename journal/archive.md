@@ -140,3 +140,100 @@ archive and 542 without, and archiving a full block takes about 0.5 ms of CPU.
 ## A race with backups
 
 Found by reading, and open: a backup copies the `archived-*` files first. It lacks the catalog of a window that is pruned while it runs, although the archive has the data.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/operators/archive.md).
+
+### Behavior
+
+- **Upload.** Each complete window of 1,024 blocks is uploaded after at most 128 block intervals, four objects at a time.
+- **Identity.** The first validator writes `identity/ID` with a random `ID`, and each data directory remembers the one that it found.
+  While the location lacks that object, as an empty mount point does, the validator uploads and prunes nothing, and logs a warning. A validator
+  with a replaced disk or machine has forgotten `ID`, so it prunes only against a location that already had an archive. Without a prune policy, it still uploads to an empty one.
+  Check that a new location is mounted before its first use.
+- **Pruning.** When the policy selects a segment, the validator reads its blocks back from the archive, authenticates
+  every byte, and replaces damaged objects. It prunes the segment within 5 s, but never the blocks since its two latest
+  snapshots, so a new network first prunes after about 15 minutes. A segment with a block that is unreadable in both places stays, and later
+  ones are still pruned. Once all payloads of a window are pruned, it reads the
+  window's headers, empty blocks and certificates back again, and prunes them too. Without `[archive]`, a prune
+  policy needs `storage.prune_without_archive = true`, and the pruned payments are lost.
+- **Repair.** After a start, the validator uploads what the archive lacks of its unpruned windows. After a failed read, it checks that window
+  and logs the damaged heights, which count in `saltmarsh_archive_lost_blocks` until a repair or its next start. If they are still damaged after a minute, it rebuilds their objects from its disk or from other objects, and repeats that every minute while requests fail. It asks its
+  peers for the remaining blocks. The intact blocks on each side of a lost one get their own objects where necessary. If backfill makes no progress for
+  10 s, the validator takes the missing headers and blocks from the archive.
+- **Reads.** The store is not trusted. A local *catalog* has the hash of each window's metadata object, whose headers
+  authenticate the blocks, so the store can neither alter nor hide a payment. A proof takes at most three
+  requests at any block rate: the metadata of one or two windows, and the block. A collision of the 32-bit
+  fingerprints adds one, and so does a `certified_height` in another pruned window. Metadata has about 360 bytes per block and 4 per batch:
+  0.8 MB at the design load, and 66 MB with 16,000 batches in every block. 32 MB of it are cached, and 32 MB of other responses.
+- **Outages.** Consensus, submissions and reads of local history never wait for the store. A request
+  times out after 5 s plus 4 s per MB, and the client gets `history_unavailable`. Pruning pauses, so
+  leave disk space for an outage. Watch `saltmarsh_archive_pending_blocks` and `saltmarsh_archive_failures`. A validator that returns during an outage, and whose tip its peers have pruned,
+  installs its snapshot once f + 1 of them have failed to confirm that tip, after 3 to 10 s.
+  While 16 reads of one client have all waited for the store for 500 ms, its further ones get `history_unavailable` at once.
+- **Local disk.** A pruned window leaves [212 bytes](#local-disk): 16 MB a year at 2.5 blocks/s. The reference index leaves the disk in
+  units of 131,072 blocks. The data directory needs a file system that can punch holes, such as ext4 or XFS. Measure it with `du`, and copy
+  it with a tool that preserves sparse files.
+
+Validators can share a location. They derive the same objects, so each is stored once. Anyone who can
+write there can also destroy history that the validators have pruned, headers included, and nothing reads an object
+between its pruning and its next use. A network therefore needs several independent archives, with
+versioning or replication, and should audit each in full from time to time.
+
+### Restarts
+
+A [coordinated restart](../docs/operators/recovery.md#losing-more-than-f-disks) overwrites no object, so the reversed chain remains as evidence.
+Each restart begins an *incarnation*, whose windows and snapshots have the prefix `incarnation.N.INCARNATION/`. The first incarnation has none.
+
+A window belongs to the latest restart at or below its last height, and so does a snapshot period. After a restart at height 1,500, window 0 has no prefix.
+All later windows have the new one, although blocks 1,024 to 1,499 are kept.
+
+- A validator writes and prunes nothing while `identity/` names a restart that it does not know. It continues once a peer has sent it that record.
+- Release 0.4.0 would read the reversed chain. Two objects make it refuse the archive: `identity/restart.0.18446744073709551615.0`, and a `.finalization` in window 999999998976.
+
+Earlier releases wrote the restarted chain without a prefix, and replaced reversed certificates with the text `SM3:REVERSED`. Until such a restart has a record,
+a validator refuses to overwrite a window of the other chain. With the record, it writes under the new prefix and reads from both, which adds a listing to each read.
+Nothing reads their `replaced/` any more.
+
+### Local disk
+
+A catalog's *summary* is the digest and `timestamp_ms u64` of its last block, the `start_ms u64` of the previous window, and the hash and
+`size u32` of the metadata. An *outlier* is the `height u64` and fingerprint of a batch whose ID has a time outside those two: the batch executed more
+than a window late, or its signer's clock was ahead at the end of the window.
+
+| File | Tag | Contents |
+|---|---|---|
+| `archive-identity` | `SM3:AIDN` | An [envelope](../docs/developers/storage-formats.md#envelope): the hash of the location, and `ID`. Without it, or at a new location, the validator adopts an archive that has an identity or the first window of its catalogs. |
+| `archive-required` | | The validator has started with a lost WAL. Empty, or the `ID` of a provisional archive, which it leaves for any other. |
+| `archived-blocks/A-B.catalog` | `SM3:ACAT` | Until the window is pruned, an [envelope](../docs/developers/storage-formats.md#envelope): `A u64`, `B + 1 u64`, the summary, the list of outliers |
+| `blocks/archived-windows` | `SM3:AWIN` | A [slot](../docs/developers/storage-formats.md#slot-file) per pruned window: the summary, the root of its history subtree, `first_outlier_index u64`, `outlier_count u32` |
+| `blocks/archived-outliers` | `SM3:AOUT` | A slot of 16 bytes per outlier |
+| `blocks/archived-history.index` | `SM3:AHIS` | The history nodes that cover several windows, in post-order |
+| `blocks/archived-account-index`, `archived-reference-index` | `SM3:AACC`, `SM3:AREF` | A slot per archived index file: `size u64`, `ROOT` |
+
+A damaged catalog is rebuilt from the archive, and so is a damaged or deleted index. For a pruned window, peers or the archive first supply the headers again.
+A pruned block without a catalog answers `history_unavailable` until the validator has found that the archive lacks it, and `history_pruned` from then on.
+
+Two things stay local: each epoch's validator set and last finalization, and the headers of a window that was archived only in part. Windows of
+empty blocks are pruned by age, or with a size limit once every earlier payload is pruned.
+
+`cargo test -p saltmarsh-storage local_disk -- --nocapture` measures the allocated size of a pruned store on ext4: 2,355,200 bytes at height 131,072,
+and 2,371,584 at height 262,144.
+
+### Backups
+
+`backup` waits until a running validator has stored a block from at most 10 s and one block interval before the command's start. If it has none after about 30 s (with the default parameters),
+because it is behind or the network is stalled, `backup` writes what there is and exits with 1: keep the older backups then. While block time is ahead, it waits for a new block of a validator that has caught up.
+It also exits with 1 while the running validator is backfilling, unless `--previous` fills the gap. The backup of a stopped validator has what that validator had; `backup` warns if that is old, and exits with 0.
+
+With `--previous OLDER_BACKUP`, the new backup also keeps the blocks that the validator has pruned since,
+so the last of a chain of backups has everything. Shared files become hard links, and each backup can
+still be deleted alone. `backup` reads every block back, replaces a damaged one from the other source, prints the heights that it holds, and warns of a gap. It fails rather than drop an unarchived block
+of the older backup: while the validator is below that backup, lacks the headers that link it, or gets I/O errors when it reads that block. If those errors are permanent, pass a copy made with `dd conv=noerror,sync`. Keep the older one until a backup succeeds. If its commit files are damaged, it is kept in `retained/`, as below. The
+[audit](../docs/auditors/auditing.md#auditing-the-history) executes the whole history, and fails on a gap. A backup omits
+pruned blocks that are in the [archive](../docs/operators/archive.md), so audit it [incrementally](../docs/auditors/auditing.md#daily-audits). It counts them only if the archive lists
+their objects with their full sizes, which takes a listing and the metadata object of each window; only an audit of the archive reads them all. It can also omit up to 1,023 of the older backup's last blocks, after reading them back from the archive.
+If the archive is unreachable or empty, it warns and keeps the older backup, as hard links, in `retained/HEIGHT/`. Later backups carry it over until the archive supplies those blocks, or,
+if it is damaged, until you delete it. A restore of the newer backup does not read it. If the archive is lost for good, [replace it](../docs/operators/archive.md#procedures), and restore
+`retained/HEIGHT/` itself on one validator. That one serves its blocks again. Its peers cannot download blocks below lost headers, so keep that backup. A backup keeps only the valid blocks of an older one that a restart has reversed. A validator that restores such a backup [moves the reversed blocks aside](../docs/developers/storage.md#restarts).

@@ -145,3 +145,56 @@ validators abstain, and 32 to 39% after a failed faulty one.
 A ticket that only some honest validators see splits their votes. The report first blamed such a term on the
 honest leader of the majority. It now counts as faulty, because the faulty validator won the lottery and could
 as well have failed the term itself.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/testing.md).
+
+### Latency under attack
+
+A scenario is one long run on four regions, under client load, with up to f faulty validators. Their
+attack starts after 10 s and lasts to the end. The attacker sees every message and each honest
+validator's state, and its own proposals and votes pass only their recipient's link. All safety checks apply.
+In every attack, running faulty validators suspect each honest leader, advertise the smallest distance, and
+use every lottery ticket that wins. `adaptive` varies its timing, recipients, payloads, votes and tickets every few
+seconds, and repeats what has delayed batches most.
+
+```sh
+target/release/saltmarsh-sim scenario none --validators 151 --block-interval-ms 50 --duration-s 20
+target/release/saltmarsh-sim scenario adaptive --faulty-leader --duration-s 1800 --seed 7
+target/release/saltmarsh-sim scenario withhold-votes --timeline \
+  --cpu-percent 2 --disturbance-start-s 20 --disturbance-end-s 30
+target/release/saltmarsh-sim scenario --help    # the attacks, options and bounds
+```
+
+| Option | Effect |
+|---|---|
+| `--protocol-version` | The default is 5. With the seed, it determines the order of the leaders. Most tests use version 3. |
+| `--faulty-leader` | The leader at the onset is faulty. Terms last 60 s, so otherwise a short run may have no faulty leader. |
+| `--pause-interval-ms`, `--pause-duration-ms`, `--pause-one-voter` | Random honest validators pause. |
+| `--disk-sync-ms`, `--cpu-percent`, `--consensus-delay-ms`, `--relay-delay-ms`, `--disturb-leader` | Slow disks, CPU contention and the scheduling delays of two threads, for all validators or the leader |
+| `--voter-loss-percent`, `--partition` | One honest voter loses packets; the two halves cannot reach each other. |
+| `--disturbance-start-s`, `--disturbance-end-s` | The period of the three rows above |
+| `--timeline` | Prints each term, and for each second the latency, the timeout, and bytes, packets and CPU time by message type |
+
+It prints the acknowledgement percentiles, the longest finality gap, the failed terms of honest and of faulty
+leaders, the faulty share of the time, and the CPU time and bytes of an honest validator. A term without a
+final block counts as faulty if a faulty validator won its lottery at any honest one.
+
+The exit status is 1 if a batch stays unacknowledged or a bound is exceeded; by default these are a p99 of
+1,500 ms, a maximum of 6 s, a gap of 3 s at any validator, and 10 MB/s. The maximum and the gap may be 0.5 s
+longer for each consecutive faulty leader beyond two. `tests/sim/scenarios/` also requires of every attack that a
+faulty validator leads, no honest term fails, no timeout changes, no gap exceeds 2 s plus T per consecutive
+faulty leader, and the bytes per executed transfer are at most 1.5 times those of `crash` (1.6 for `slow-censor`, 3 for `request-flood`).
+
+| Part | Model |
+|---|---|
+| Regions | us-east, europe, us-west and asia, with round trips of 2 to 220 ms; validator i is in region i mod 4 |
+| Links | 100 Mbit/s each way, shared equally among busy connections; packet headers count, and signatures have Falcon's size |
+| Packet loss | A lost packet blocks its connection until a fast retransmission, a tail loss probe or a timeout. Congestion windows and queue limits are not modelled. |
+| CPU and disk | Fixed times per message, signature, verification, payload byte and sync (`src/cluster/cpu.rs`), with a core per task. Under contention, the tasks take turns on a share of one core, without preemption. |
+| Clients | Poisson arrivals, log-normal batch sizes, and Zipf frequencies of 200 participants and of the honest validators. They retry only after a refusal. |
+| `--sdk-clients N` | Instead, N clients run the SDK's [dispatcher](../docs/participants/sdk.md#failover-and-overload) against all validators, with the WAN's delay but no bandwidth limit. `--ingress-fault` selects what faulty validators do to them, and `--outage-s` restarts all validators. |
+
+At 10,000 transfers/s, a virtual second takes about 0.3 s at n = 31 and 2 s at n = 151. Every validator
+executes every block, so a lower `--transfers-per-s` is faster.

@@ -22,3 +22,30 @@ Block time counts as lagging only after 5 s of old blocks, because the first blo
 
 A step was first measured against `CLOCK_MONOTONIC`, which stops during a suspend. Resumed validators
 therefore certified old timestamps until the wait ended. It is now measured against `CLOCK_BOOTTIME`.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/protocol.md).
+
+### L5 Timestamps
+
+- **L5 Timestamps.** Leaders use their clock or a later attested time (N2), lowered to what a quorum accepts, and at least the
+  parent's. Since protocol version 4, wrong clocks do not lower it below the time that the leader and its peers attest to a voter.
+  That quorum excludes validators that are not live and, for up to 4/5 of `max_clock_skew_ms`, those whose votes are overdue.
+  After six failed terms, even terms use the parent's. A validator whose clock is ahead of what a quorum accepts also admits batches by that lower time,
+  and one whose clock is behind by the attested time.
+
+### Clock
+
+Run NTP. Block time follows the leaders' clocks and never decreases, so a validator guards against steps:
+
+| Change of the wall clock | The validator follows it |
+|---|---|
+| Slewing, a step of up to 1 s, or a suspend that `CLOCK_BOOTTIME` counts | At once |
+| A larger step | Once it has lasted 1/120 of its size, at least 30 s and at most 10 minutes |
+| Any change before a start | At once. To apply a correction without waiting, restart the validator. |
+
+Meanwhile it continues from `CLOCK_BOOTTIME`, logs a warning and exports `clock_step_seconds`.
+A validator whose clock is behind votes and proposes by the time that [enough peers attest](../docs/developers/protocol.md).
+Peers measure each other's wall clocks; a wrong one fails [readiness](../docs/reference/api.md#health) and raises an
+[alert](../docs/operators/monitoring.md#alerts-and-dashboard).

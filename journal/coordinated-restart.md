@@ -57,3 +57,36 @@ raise the requests of a 40 s stall to 52, against a test limit of 50, so an answ
 again. If every peer's key rotation was reversed, no connection forms, and the survivor only reports a stall.
 
 The [restart record](restart-record.md) has since replaced parts of this, with their tests.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/operators/recovery.md).
+
+### R6
+
+- **R6** If R4 cannot end, operators stop every validator and exchange the contents of their WALs. A
+  quorum signs finalize votes for an empty child of the highest notarized block that any of them holds
+  (for that block itself if it is the last of its epoch).
+  A faulty peer can replay the certificates of a reversed chain, so that view must exceed all of them, although no disk may show them.
+  A chain has at most one term per millisecond. The restart term is therefore 100 plus the milliseconds from the genesis to the median time of the reports.
+  If a reported certificate or an earlier restart has reached that number, its term is added.
+  The child's timestamp is `batch_ttl_ms` + 2 `max_clock_skew_ms` + 1 after that median and after its parent's, and as much again for each restart that it reverses.
+  Every batch of a reversed chain has then expired. Both bounds hold unless more than f clocks were wrong.
+  This view has no notarization. A signer does not start until it has stored that finalization, and is then no longer lost. By D1,
+  any f + 1 honest intact WALs include every final block, so the chain is preserved. If the block ends
+  an epoch, a lost signer also journals nullify votes for indexes 0 and W of the next epoch's first
+  term, since it can have voted only between them. By N2 and S2 it signs nothing else in those views.
+  If that plan may lose data, the reversed chain can have used any view of the next epoch. Every signer is then lost until a restart of that epoch.
+
+### Outdated reports
+
+A report has the stored height and all later blocks and certificates of the WAL. It therefore includes
+a block that its validator voted to finalize, even if only a lost validator saw it become final.
+
+A report of an earlier attempt can lack such blocks. So an intact WAL counts only if its validator was connected to the latest process
+of every reporter with a lost one. `plan` lists any other report as outdated: return to step 1.
+
+### The archive
+
+- `plan` also reads this validator's [archive](../docs/operators/archive.md), and prints the heights and the time of certified blocks there that the restart would reverse. The archive lacks the
+  latest incomplete window, so more can be lost. `sign` then requires `--accept-data-loss`, which does not change the digest. An unreadable archive is reported, and does not prevent a restart.

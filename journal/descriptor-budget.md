@@ -29,3 +29,28 @@ A peer whose outgoing address differs from its listed one has no reserved handsh
 
 **Tests.** `idle_connections_on_both_ports_leave_the_descriptors_of_storage`, `refuses_a_limit_of_open_files_that_cannot_work`
 and `handshakes_of_strangers_use_only_the_descriptors_that_the_peers_leave`.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/operators/node.md).
+
+### Open files
+
+Connections must never take the file descriptors that storage needs. The process therefore raises its soft
+limit of open files to the hard limit, and divides it at its start:
+
+| Share | At least | With a high limit |
+|---|---|---|
+| Storage, the archive and threads | 512, plus 4 per `blocking_threads` | the same |
+| Each validator's connections; with `[followers]`, 65 times that too | 16 | the same |
+| Unauthenticated connections to the peer port | 16 | 1,024 |
+| API connections | 16 | `max_connections` |
+| New API connections that wait for their turn | 64 | 4,096 |
+| Evicted API connections that are not yet closed | 16 | 1,024 |
+
+A limit below the sum of the minimums stops the start with exit code 78. For four validators, that sum is 696.
+Of the descriptors above it, the API gets up to three quarters, in the order of the table. The peer port gets the rest,
+and validators that join later take their share from it. With a limit of 1,024, the API thus serves 262 connections.
+
+The systemd unit's 65,536 suffices for any validator set. With fewer than 4,096 waiting connections, a flood from one address
+can fill the kernel's listen queue of the API.

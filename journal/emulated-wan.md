@@ -92,3 +92,40 @@ only 51 of them, so each region has its own process. With all of them, `referenc
 
 An API without tokens admits a client by finding its socket, which fails for a rewritten address. The
 networks of `run` therefore have tokens.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/benchmarking.md).
+
+### The emulator
+
+| Field | Meaning |
+|---|---|
+| `links.round_trip_ms` | A square matrix over regions. Validator i is in region i modulo their number. A packet from region a to b takes half of entry (a, b). |
+| `links.validator_mbit_s` | Optional. Limits each validator's peer traffic each way, with IP and TCP headers. Each direction queues 100 ms and drops the rest. |
+| `links.loss_percent` | Optional. Drops this share of the peer packets, at an MTU of 1,500. |
+
+A participant's client is in the region of its first ingress validator, and a read's client in that of its
+validator. Clients use TLS, and get the delay only. `--generator-cores N` gives each region's load generator N
+cores of its own.
+
+The run moves into a private network namespace, so nothing on the host changes, and its validators are
+reachable only through `nsenter`. It needs `ip` and `tc` from iproute2, access to `/dev/net/tun`, and
+either root or unprivileged user namespaces. As root, the emulator's threads get real-time priority;
+without it they are late whenever the validators use every core. Only `run` applies links.
+
+The emulator shares the machine with the validators, so read the report's `emulator` section first:
+
+| Figure | Definition, for the load period |
+|---|---|
+| `is_overloaded` | The lateness p99 exceeds 10 ms, or `overload_drop_count` is not 0. The run's latencies are then too high. |
+| `lateness_ms` | An upper bound on how much later than the model each packet arrived. None is early. |
+| `overload_drop_count` | Packets dropped because the emulator was behind |
+| `loss_drop_count`, `queue_drop_count` | Packets dropped by `loss_percent` and by `validator_mbit_s` |
+| `packets_per_s` | Delivered packets. Without loss, TCP sends up to 64 KB as one. |
+| `thread_count`, `max_thread_utilization`, `has_realtime_priority` | The emulator's threads, and the busy share of the busiest one |
+
+On 32 cores with 151 validators, the emulator forwards 740,000 packets/s with a lateness p99 of 2 ms.
+`byzantine` overloads it in bursts, and 50 validators with `request_flood` or `junk_signatures` overload
+the whole machine: run those with 61 validators. Without `validator_mbit_s`, the p99 of `reference` is 2
+to 8% above that on real machines ([measurements](emulated-wan.md)).

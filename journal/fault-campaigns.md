@@ -9,8 +9,8 @@
 | `efebe6e`, new seeds | 1,000,008 | 0 | 228 | 0 |
 
 About 250,000 earlier seeds had shown none of the 27. They had four causes in the validator and two in
-the checker: see [liveness](campaign-liveness.md), [storage](campaign-storage.md) and
-[recovery](campaign-recovery.md). The second campaign finalized 30 million blocks in 3,493 virtual
+the checker: see [liveness](bugs/campaign-liveness.md), [storage](bugs/campaign-storage.md) and
+[recovery](bugs/campaign-recovery.md). The second campaign finalized 30 million blocks in 3,493 virtual
 hours. Its slowest resumption with exactly a quorum took 14.7 s, and that of the third 14.1 s. At `efebe6e`
 the simulator detected all 42 mutations.
 

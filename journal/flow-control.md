@@ -107,3 +107,87 @@ and finality took up to 1.3 s although the window was large.
 
 In the last run, the smallest quarter's p99 was 1,666 ms. A batch's first refusal came after a p99 of 5.4 s, and the cause of that was not traced: the validator itself refuses at once.
 The leader's batch thread took 18 µs per single at this low rate, and the others' 6. The attacks with 151 validators above were run before these two changes.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/leader-rules.md).
+
+### Flow control
+
+No parameter knows what the links and cores can carry, so each validator measures it. Its **limit** is the [cost](../docs/reference/ledger.md#mempool) of the own
+batches that blocks took in about the last 2T, plus 512 KiB / n. At 1 MB/s, that is 1.2 MB.
+
+| Step | Rule |
+|---|---|
+| Forward | Forwarded batches that wait for a block must fit a **credit**. It is six times the measured cost plus 2 MiB / n, which covers a tenfold step of the load. It falls to the limit while the leader has a backlog, and at a new leader. Before a planned handover, the successor gets that credit too. Any other probable successor gets 512 KiB / n. So does every leader before its first block, if this validator exceeds its limit. |
+| Offer | Every T/6, a validator offers the other batches by key, and sends them on request. So it does with a batch above 40 KB and half of the credit. |
+| Refuse | A validator is **saturated** once every block for 2T has left more than the limit pending. It then refuses clients above the limit at once, before it verifies. For T/2 after a block leaves less than a quarter pending, it refuses only above the credit. Saturation ends 4T after less than half is pending. A new leader first has 8T to drain the backlog. |
+
+Participants share the credit and the limit. Each may use an equal share, or twice the unused part if that is more. The heaviest therefore stop first.
+
+A participant that submits to many validators causes duplicates. A peer may forward as many duplicate bytes as new ones, plus 8 KB/s. Beyond that, the leader
+names the participant, and the peer only offers its batches for 2T. Repeated reports extend that to 8T and 32T.
+
+Offers, requested batches and copies share a budget of 10 MB/s plus twice the chain's rate. `max_payload_bytes_per_s` only caps it.
+
+### Service rule
+
+A batch is **due** a round trip, T/4 and its transmission time after it was sent or offered. A request adds a round trip, and T if it was throttled.
+A validator [suspects](../docs/developers/protocol.md#leaders-and-time) the leader if one of three rules is broken. A term ends when a majority does.
+
+| Rule | Purpose | Bound |
+|---|---|---|
+| Room | No censorship while blocks have room | A block that omits a due batch must lack room for it, by the budget that the [window](../docs/developers/protocol.md#l6-payload) guarantees. |
+| Fairness | No censorship by padding, and no low throughput | While a participant has due batches, the leader may fall T/2 behind the **service rate** of 1.3 MB/s. No other participant counts for more than the waiting one. A batch that its holder throttled halves the rate, and one above half of a block lowers it to 0.4 MB/s. |
+| Latency | No slow leader | A batch must be final within 4T/3 and one interval, plus the time for which a fair leader can have queued it. The excess fills a bucket of T/3 that leaks 125 ms per second. An overflow lasts for the term. |
+
+The latency rule pauses while own batches exceed their limit, if the chain carries the service rate or narrow links slow the clock twofold.
+A new leader first has up to T to receive the backlog, in proportion to the chain's rate.
+
+**Witnesses** let a majority see a batch. A validator copies each own batch of up to 40 KB to twelve random peers that do not suspect the leader, and again after each T of waiting.
+Copies take at most 1 MB/s, and stop in an overload. After a verdict, it copies all such batches, and broadcasts the smallest withheld ones.
+
+**The rules' clock** runs slower while delays are not the leader's fault. A faulty leader can imitate a slow network, so only these causes count:
+
+| Cause | Slowdown |
+|---|---|
+| A [raised T](../docs/developers/leader-rules.md#l7-timeouts) | One more for each 150 ms of excess |
+| The batch thread is late, or messages have a **queue delay** | One more for each 37 ms, up to 4 |
+| Narrow links: a queue delay while the chain carries little | One more for each 9 ms, up to 12. The service rate stays above half of the chain's rate. |
+
+A validator measures the queue delay by probing 16 random peers. It is the median of their round trips beyond the usual ones. For example, full links
+of 20 Mbit/s have about 30 ms, and the clock runs three times slower. The last cause also reduces copies, offers and requests. Any slowdown divides the budget of the room rule.
+
+Governance batches are not judged, nor peers' expiring ones, nor a signer's for 8T after its key is set. A batch that has just become valid is judged T later.
+Only each participant's 64 oldest batches are judged, and fairness for the 32 participants that have waited longest.
+
+### Further limits
+
+- A validator sends a paused participant's batches only on request. A participant with a high rate must not submit most of its batches three times.
+- Validators of release 0.3.0 ignore reports of duplicates. The end of each pause allows one more burst of them. A faulty
+  leader's false reports add T/6 and a round trip to batches, for up to 32T after its term.
+- While validators are late, a censor keeps its term for up to about three times the raised timeout.
+- A disk sync of over T/4 can make an honest leader's block omit a due batch.
+
+Faulty validators that withhold their votes can make an honest leader miss the [finalization timeout](../docs/developers/protocol.md#leaders-and-time). In the simulator,
+it is enough to fill one voter's link for 480 ms every 2 s, or for all links to lose 1% of their packets under a distant leader.
+
+### Latency under attack
+
+`saltmarsh-sim scenario NAME --faulty-leader --validators N --duration-s D --seed S` at 10,000 transfers/s, on four regions with
+100 Mbit/s links. Runs with 151 validators add `--onset-s 2`. In runs of 12 s, the attack's onset sets the p99. Every batch was
+acknowledged, and no honest term failed. The rows are of release 0.4.0, except that of `sustained-censor`.
+
+| Scenario | N | D | S | Time under faulty leaders | p99, ms | Maximum, ms |
+|---|---|---|---|---|---|---|
+| `none` | 151 | 12 | 0 | 0% | 698 | 713 |
+| `crash` | 151 | 12 | 0 | 2% | 840 | 1,018 |
+| `censor`, with three faulty leaders in a row | 151 | 12 | 0 | 17% | 2,102 | 2,403 |
+| `sustained-censor` | 151 | 12 | 0 | 100% | 1,290 | 2,100 |
+| `censor-largest` | 151 | 300 | 1 | 40% | 1,313 | 2,180 |
+| `slow-censor` | 151 | 180 | 1 | 34% | 1,232 | 2,907 |
+| | 13 | 1,800 | 0 | 28% | 1,244 | 3,194 |
+| `many-padders` | 151 | 300 | 1 | 39% | 1,269 | 3,885 |
+| | 13 | 1,800 | 0 | 43% | 1,326 | 2,863 |
+| `padded-largest` | 151 | 130 | 1 | 44% | 1,335 | 2,444 |
+| | 16 | 1,800 | 0 | 16% | 1,372 | 3,062 |

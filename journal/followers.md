@@ -74,3 +74,41 @@ Three runs of cb882c69 on an otherwise idle machine with 32 cores. The lag count
 - The window counted only the contents of blocks. A message with 4,096 empty items takes 128 KiB, so a source could fill gigabytes of its follower. Each item now counts 32 bytes more.
 - A source's rate starts at 1 MiB/s and took 1.2 s to reach 18 MB/s. A follower that had just started judged each source as late after 1 s, moved to the next cold one, and then fell back to catch-up. A new source now gets 2.5 s, and catch-up waits for 3 s.
 - On a shared machine with 34 to 44% steal time, the emulator delayed packets by 40 to 86 ms at the 99th percentile. The pacer took that for a full link and fell to 1 MiB/s, so followers were 2 to 26 s behind. Those runs are void, but show the priority: followers yield first.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/operators/followers.md).
+
+### When a follower serves
+
+A [restart with data loss](../docs/operators/recovery.md#restart-records) reverses certified blocks, and a faulty source could hide that. But a reversed chain makes no new block.
+So a follower answers from the chain only while all of this holds:
+
+- A source that itself serves has been connected ever since the follower imported its latest block.
+- That import was at most `api.stall_timeout_ms` ago, 5 s by default.
+- The block's timestamp is at most that timeout plus `max_clock_skew_ms` behind the follower's clock.
+- The block has its own finalization, and is at or above the first height that some source has claimed since the follower's start.
+
+Otherwise it answers `not_ready`, also while the whole network is stalled. Run NTP on it.
+With one honest source, it learns of a restart, moves the reversed blocks aside and continues. A conflicting header [stops it](../docs/operators/incidents.md#a-forked-chain).
+
+`/health/ready` names the cause. `saltmarsh status` and the metric `saltmarsh_follower_lag_milliseconds` show the age of the latest block, which includes the time to finality.
+
+### Protocol
+
+Followers use the [transport](../docs/developers/transport.md) on their own port and threads, so nothing of theirs queues ahead of a vote.
+A source sends all of them together 1 MiB/s, plus up to 256 MiB/s that its link has [to spare](../docs/developers/catch-up.md#spare-capacity). They take turns, one message each.
+`catch_up.upload_bytes_per_s` replaces that rate by a fixed one.
+
+A follower subscribes to the nearest source, which sends each new block with its finalization, up to 48 MiB ahead of the follower's imports.
+It changes to another if no block has arrived for 1 s, or if the latest is over 2 s old and the source is slower than the chain. Invalid data suspends a source for 8 s.
+With Linux's default buffers, one source supplies about 3 MB per round trip. At 25,000 single transfers per second, list three sources, one of them within 50 ms.
+Catch-up downloads from all sources at once. It takes over while two of them are more than 48 blocks ahead, or after 3 s without a block.
+
+| Type | Lane | Message |
+|---|---|---|
+| 0, 1 | Sync | The requests and responses of [catch-up](../docs/developers/catch-up.md#messages) |
+| 2, 3 | Sync | `Subscribe`: ID and next height, repeated as an acknowledgement; `Unsubscribe` |
+| 4 | Sync | `Blocks`: ID, first height, finalization, and a range below it |
+| 5, 6 | Consensus | The source serves no clients; its epoch and height |
+| 7 | Batch | At most 1,024 batches |

@@ -79,3 +79,22 @@ The [service rule](latency-budget.md), the [timeout](adaptive-timeout.md) and [f
 
 The WAN runs took 850 core-hours. The alternating comparisons under contention took about 17, and those of the
 [dispatcher](client-dispatch.md) at most 70.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/protocol.md).
+
+### L1 Selection
+
+- **L1 Selection.** Each validator commits to one hash chain of secret tickets per **period** of 64 terms.
+  A commitment needs q echoes. Validators echo only an owner's first, if it arrives
+  16 terms early or in their first minute. Those terms each add two seed bits.
+  - Tickets derive from the voting key. After a key change, the two periods that are already committed keep those of the old key.
+    A validator that has lost that secret abstains in them.
+  - A validator reveals its next ticket when it suspects, nullifies or votes for a last block, or f + 1
+    others have. It also does so T before the term's planned end, or in the last quarter of a short term, so that the lottery delays no block. The outgoing leader abstains. Unless the term failed, so does the most distant quarter.
+  - The lottery closes when all live validators have entered, or 3T / 8 after q have. The live validator with the
+    lowest hash of seed and ticket leads, unless a voted or complete block disagrees.
+  - A successful leader returns once if its successor fails within 16 blocks.
+  - A public rotation leads an epoch's first term, terms without a valid ticket, and even terms
+    that seed a period or follow six short ones.

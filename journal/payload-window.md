@@ -57,3 +57,36 @@ The chosen rule has neither cost. An addition lasts for 2 s, and until the repla
 - **A fixed target delay suits a starved machine.** The window then shrank for lateness that everyone had, and the service rule suspected the leader.
 - **Fourfold growth suffices for eight blocks per window.** With one block in flight, as on a fast local network, the budget then stayed at half of that block. The leader's own window may now grow sixteenfold.
 - **A small budget is harmless.** A batch of 4,000 transfers never fitted, so the window never grew. The leader now rebuilds a half-empty block with a larger budget.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/protocol.md).
+
+### L6 Payload
+
+A leader sends what the network is measured to carry. The **window** is the payload of the blocks that are proposed and not complete.
+Every validator computes it from the delay d between a block's proposal and its completion:
+
+| Event | New window |
+|---|---|
+| A block completes within D, which is 3/4 of `view_timeout_ms` | At least the bytes that were in flight, times (D − R) / (d − R) and at most times 4, or 8 for the leader. R is the round trip to a quorum. |
+| It completes after 3T / 4 | Those bytes times 3T / 4d, but at least 0.7 of the old window |
+| A quorum notarizes a larger block | That block's size, so that a restarted validator can vote |
+| A term starts | Half of the old window |
+
+For example, 1 MB that completes in 300 ms with R = 150 ms opens the window to 2 MB. The window starts at its minimum, which is 160 KiB or the **vote cost**:
+2.5 times the votes of a block, up to 512 KiB. Its maximum is eight times `max_block_bytes`, and at most 24 MiB.
+
+A leader also keeps at most four times the recently completed load in flight, or 512 KiB, because TCP grows no faster. A failed term halves that load.
+A block takes a quarter of the window, or half of it up to 256 KiB or the vote cost. Above that size it is at most four times a recent block. A term's first block takes at most 256 KiB, or half of a recent block unless the previous term failed.
+If a larger batch would leave the block half empty, the leader doubles the budget until it fits, up to 512 KiB.
+
+A large block is slow to send and to execute, so its batches do not also wait for the block interval. A leader proposes T / 12 after its previous block
+if its backlog has 512 KiB and five times the votes of a block. With over 75 validators it waits longer, because votes cost CPU time.
+For example, 25,000 single transfers/s make 20 blocks per second with 13 validators, and 10 with 151.
+
+Three caps bound what a faulty leader can make others send. A voter defers a block that exceeds one:
+
+- Its own window, which counts as at least 512 KiB, or 1.5 times that with the other incomplete blocks. This ends at the finalization timeout if f + 1 others have voted.
+- `max_payload_bytes_per_s`. A full block is charged at least the vote cost.
+- A sustained run of small blocks that is faster than 3/4 of the interval.

@@ -58,3 +58,23 @@ A verifier could accept any proof whose view exceeds the record's, without a lin
 
 While block time is ahead, it is constant, and the stored tip shows no age. `backup` accepted any new block, also one from catch-up. Asking `/health/ready` would need the API's address
 and certificate name, and a status file would outlive its process. The validator now holds a file lock while its flushed tip is current.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/storage.md).
+
+### Restarts
+
+A [coordinated restart](../docs/operators/recovery.md#losing-more-than-f-disks) can reverse stored blocks, which must then never be served. A data directory and each backup
+therefore name their [restart history](../docs/reference/proof-format.md#restart-records). When a validator learns of later restarts, its data is valid below the lowest of their heights.
+If it has the block of one of them, only the restarts after that one count. For example, restarts at heights 400 and 300 leave an older directory its blocks up to 299.
+
+Before it opens anything else, the validator moves the WAL and the reversed blocks, certificates, snapshots and indexes to a new `reversed/N/`. A crash only repeats that work.
+The WAL then counts as lost. The tip falls to the highest valid block whose header is local.
+Until peers supply the restart block, the last blocks can lack a certificate, which an audit reports as `unverified`.
+
+If blocks were reversed, `reversed/N/` has the whole previous history, which `saltmarsh audit` reads. It consists of hard links and a copy of `blocks/`.
+Those links keep pruned segments on the disk, so move the directory to other storage.
+
+The record of a restart by an earlier release is signed later, when its block's header may be pruned. The record therefore also has the history root of that block's window,
+which pruning keeps. A directory that has neither the header nor that root cannot prove its chain, so its data counts as reversed.

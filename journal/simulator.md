@@ -108,3 +108,60 @@ lost WAL.
 | `batch_signature_is_not_verified` | seed 83: P6 | seed 83: P6 |
 | `downloaded_blocks_are_not_verified` | seed 72: unexpected exit | seed 72: unexpected exit |
 | `downloaded_finalization_is_not_verified` | seed 147: honest peer blocked | seed 147: honest peer blocked |
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/testing.md).
+
+### One run
+
+A seed selects the validator count, the protocol version, the parameters, the delays (one in four has
+the regions of a scenario), up to f Byzantine validators, and a subset of these faults:
+
+| Kind | Faults |
+|---|---|
+| Network | loss, reordering, link delay, connection resets, two-way and one-way partitions, partitions per view and vote kind, a partition of up to 10 minutes |
+| Process | pauses, clock steps of up to an hour, kills, power loss of one node or all; unsynced writes are kept, torn or dropped |
+| Disk | a crash at any write, also during startup; a failed sync; a full disk; a wipe; a rollback; corrupt, truncated and removed files |
+| Byzantine | twins; equivocating, forking, invalid and future-dated proposals; proposals far ahead, on an unnotarized parent, beyond a term's or epoch's last block, or in another leader's term; a matching vote for every honest one; arbitrary nullify votes and suspicions; hidden and early lottery tickets, two commitments, false echoes and false distances; dropped messages and shards; false advertisements, shard subscriptions, recovery answers and catch-up responses; junk, replays and request floods |
+| Epoch | key rotation, addition, removal, a change of signature scheme, new timing parameters, and the upgrade from protocol version 1 or 3 |
+| Client | duplicate, conflicting, expiring, premature and full-block batches; overdrafts and overflows |
+
+Half of the faults wait for a message, such as a recovery request or the finalize vote for an
+epoch's last block, and then hit its sender. The run has up to four phases:
+
+1. **Faults**, for 2 to 16 s.
+2. **Resumption.** Exactly a quorum of honest validators with intact disks stays connected, with the
+   adversary, and each must serve a new block. The timeout is 12 s, plus 2 s (or 2T after a backoff) per
+   tolerated fault. In half of the runs, wrong clocks stay wrong. In a third, the adversary sends only
+   advertisements, so that its votes cannot help.
+3. **Recovery.** All nodes reconnect, with the adversary active. Every honest member must vote and
+   serve, a new batch must execute, and every history must be repaired, each within 60 s. A payload
+   may stay missing only if no honest member has it and at most f have pruned it.
+4. **Withholding**, in a quarter of the runs with an adversary. Less than a quorum of honest validators stays
+   connected, and one of the others may be removed. The adversary withholds its finalize votes and parts of catch-up.
+   Some validators then lose power, and phase 2 is repeated without the adversary's votes.
+5. **Restart**, in an eighth of the other runs, once or twice. A quorum restores a backup or loses disks, and [restarts the network](../docs/operators/recovery.md#losing-more-than-f-disks).
+   The others return with their old disks, and must neither serve nor vote until they have the record. Phase 3 is repeated, and no reversed batch may execute.
+
+Safety must hold with f Byzantine validators and any number of lost disks at once. One seed in 16
+permits that, or every seed with `--unlimited-disk-loss`. Phases 2 to 5 are skipped if no intact quorum
+is left. A rollback that no peer's answer reveals counts as a Byzantine fault, and the run ends if that
+makes more than f. `cargo test` fails if 5% of the seeds skip these phases.
+
+### Checks
+
+These run after every step, across restarts and disk losses. A violation starts with its name.
+
+| Name | Condition |
+|---|---|
+| `P1` | Every finalized or stored block is on one chain. |
+| `P2` | A served height has a finalization, and an executed batch is never reported as absent. |
+| `P3` | Served and journaled certificates verify with exactly q signers. Sampled proofs verify and meet the size bound. |
+| `P4` | A node's served height never decreases. |
+| `P6` | Outcomes, balances and supply equal those of a separate ledger model. No batch executes twice, outside its validity or without its signature. |
+| `conflicting votes` | No honest validator signs two blocks in one view, or a nullify and a finalize vote that S2 excludes within a term. |
+| `honest peer blocked` | No honest validator suspends another. |
+| `resource bound` | Egress per second and steps per instant are bounded. Consensus state and the WAL grow only with unfinalized and unflushed views. |
+| `unexpected exit` | A validator stops only for an injected disk fault, or because another process has used its key. Any panic is a failure too. |
+| `N2`, `N4`, `S2`, `S3`, `L1`, `L3`, `E1`, `D1` to `D3`, `R1`, `R2`, `R4` | The [protocol rule](../docs/developers/protocol.md) holds, even where breaking it does no harm in this run. `--skip-rule-checks` turns these off. |

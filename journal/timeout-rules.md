@@ -68,3 +68,35 @@ Three overload tests lost honest terms, mostly to the service rule. A new test c
 Votes for other blocks look like the victims of an equivocating leader. Waiting despite them would give each such leader 5 s.
 
 The voting rules N1 to N7 were named V1 to V7, like the protocol versions. Earlier entries keep those names.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/leader-rules.md).
+
+### L3 Suspicion
+
+- **L3 Suspicion.** Suspicions are advertised immediately, until T after their cause ends:
+
+  | Cause | Limit |
+  |---|---|
+  | Neither a proposal nor f + 1 votes for it | T / 4 late, plus 1% of the time, saved up to the idle interval; at index 0, 7T / 8 after q lottery entries, plus at most T / 2 while a last block completes |
+  | A proposed view is not final | 5T / 4; at index 0, at the latest from the lottery's close |
+  | The term has not ended | 2T and one interval after its duration |
+  | The leader is not live, nullifies, equivocates or proposes an invalid block | |
+  | Its latest final block is older than this validator's clock or attested time (N2), and q − 1 live peers' clocks or the time that a leader must keep (L5) | `max_clock_skew_ms`, plus a third of `batch_ttl_ms` and at least A, for a duration of A: 3T and an interval |
+  | It violates the [service rule](../docs/developers/leader-rules.md#service-rule) | Lasts 4T, or the term |
+
+### L7 Timeouts
+
+Replacing a leader does not help against a delay that affects everyone, or that a voter causes. Four rules therefore extend the timeouts of L3.
+None exceeds the largest T, which is 4 s or twice `view_timeout_ms`.
+
+| Rule | Purpose | Definition | What faulty validators gain |
+|---|---|---|---|
+| Median | Most validators are slow or distant. | Each advertises its recurring step lateness of the last 3 to 6 s, or half its round trip to a quorum. T grows by twelve times what the lower median exceeds a fifth of `view_timeout_ms`. A median of 150 ms gives 960 ms. | Nothing, unless honest validators are that slow |
+| Own lateness | Contention has just begun, or links are full. | A validator adds three times a step's lateness, or its [queue delay](../docs/developers/leader-rules.md#service-rule) of up to T / 3, to its own timeouts. That ends 1 s after the addition has elapsed. | Up to T, if they flood honest validators' links |
+| Wait for voters | A needed voter is slow. | A validator that supports the lowest open view gives it the finalization timeout of the largest T, while at most f peers suspect the leader and a quorum is live, catches up or advertises a delay. The leader adds no blocks to the slow voters' backlog meanwhile, and the [service rule](../docs/developers/leader-rules.md#service-rule) slows in proportion. | One message delay per failed term. If a leader serves at most f honest validators, the other f + 1 suspect it. |
+| Backoff | Nobody can measure the delay. | From the twelfth term without a finalization, each raises T by half. Each block that is final within T / 2 undoes one raise. A term whose voters waited for the largest T lowers the count instead. | Nothing, unless they lead twelve terms in a row |
+
+A validator **supports** a complete view if its term has no nullify vote. It supports another view if it voted within T / 2 of the arrival, and every honest peer can vote too.
+That requires no vote for another block, and a timestamp that the advertised clock of no suspecting peer refuses.

@@ -167,3 +167,156 @@ are medians over validators, with the range of four alternating runs at a load a
 | Refusing one connection of a suspended peer, at 1,000 per second | 87 µs |
 
 Packets were dropped with `tc qdisc replace dev lo root pfifo limit 0` in a network namespace.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/transport.md).
+
+### Lanes
+
+Each lane has its own connection per peer, so votes never queue behind bulk data. All lanes share
+one listening port.
+
+| Lane | Connected | Messages/s per peer |
+|---|---|---|
+| Consensus | always | 300 |
+| Batch | always | 1,000, and one per 512 [granted](../docs/developers/transport.md#read-budget) bytes |
+| Sync | from the first send by either side until 30 s without a message | 300 |
+
+Bursts may reach 4,000 messages. Below 40 validators the 300 grows, up to 2,000. One poll reads at most 64 KiB per peer, or 2 MiB of granted bytes.
+
+The sync lane writes at the rate that the link [has to spare](../docs/developers/catch-up.md#spare-capacity), in pieces of 2 ms and at least 16 KiB. On Linux the lanes also have descending socket priorities.
+
+The thread that owns a lane drives its sockets: the messages of one step cost one `send` per peer.
+From a block of 256 KiB until 16 smaller ones have followed, the `transport` thread does that for the consensus lane.
+A background connector thread accepts, dials and runs handshakes. Each name lookup gets its own
+thread.
+
+### Read budget
+
+A lane reads the bytes that its owner **grants**, and few others. TCP's flow control holds back the rest, so
+the budget itself drops no message and disconnects no peer.
+
+| Lane | Grants | Other bytes of all peers together, and their burst |
+|---|---|---|
+| Consensus | The votes of each block and twice its shard, and the response to each request ([C10](../docs/developers/protocol.md#certificates-without-broadcast)) | 1 MiB/s, 1 MiB |
+| Batch | Each new valid batch, with up to two duplicates, each copy that the [relay](../docs/developers/relay.md) requested, and during a handover duplicates at the chain's rate | 2.5 MB/s, 512 KiB |
+| Sync | While a request is outstanding: a finalization's size, or 16 MiB for bulk data | 256 KiB/s, 128 KiB |
+
+- Except on the sync lane, a grant expires after 0.5 to 1 s.
+- Other bytes become their sender's **debt**, which outlasts connections and falls at an equal share of the rate.
+  A peer must leave as much of the burst unused as it owes, up to half, so those with less debt go first.
+  One that owes less than 4 KiB never waits.
+- While more than a third of the peers wait on the consensus lane, the validator itself is behind. Each of them then
+  gets 16 KiB per turn, and keeps its receive buffer.
+- What a socket accepts has already crossed the link, so its receive buffer has a fixed size: 3 MiB / n and at least 64 KiB,
+  or 16 KiB on the sync lane. Grants raise it for 10 s, to three times those of 250 ms. The kernel tunes a buffer
+  above 400 KiB. A peer that has to wait loses that increase, and the `trace` log reports `throttling a peer`.
+
+Beyond their grants, a third of up to 151 validators can thus make another one read 3.8 MB/s on all lanes together,
+after a burst of 2.3 MB. Their receive buffers take another 2.2 MB with 31 validators, and 7.4 MB with 151.
+The [journal](inbound-capacity.md) has the measurements.
+
+The budget does not bound:
+
+- Packets that ignore flow control, tiny segments, and the first window of each new connection. Limit each member's
+  bandwidth and connection rate in a firewall that precedes the narrowest link.
+- New valid batches of colluding participants, and requested copies. The [mempool](../docs/reference/ledger.md#mempool) and the relay bound those.
+
+### Delivery
+
+- A connection delivers messages in order and without gaps. After `Disconnected`, any suffix of the
+  sent messages may be lost, and the owner retransmits on `Connected`.
+- A message has at most `max_message_bytes` (16 MiB). `send` refuses a longer one, and receiving one
+  closes the connection.
+- More than `max_queued_bytes` (40 MiB) queued for a peer closes the connection.
+- Obsolete votes and shards must not delay current ones. So either side closes a consensus connection on which more than
+  3 MiB / n, and at least 64 KiB, wait in one direction, the oldest of them for 3 s. That includes its socket's buffers. A connection
+  is exempt until the validator has finalized another block, so whatever finality needs can cross a link of any rate.
+- If a sync connection is not established within 5 s, its queued messages are dropped and the lane
+  reports `Disconnected`.
+- When a lane's queues and incomplete messages exceed 64 MiB together, it closes the connection with the
+  most. Buffers grow only as bytes arrive and
+  are freed when empty. Consensus messages of up to 4 KiB share allocations of 16 KiB; every other
+  received message has its own.
+
+### Failure detection and reconnection
+
+- The consensus lane pings a peer after 700 ms without sending. A peer that is silent for 3 s, or has
+  had no consensus connection for 3 s, is disconnected on all lanes. Timers run every 250 ms. Time
+  during which the local process was paused or did not poll is not counted as silence. Consensus
+  replaces a silent leader sooner ([protocol](../docs/developers/protocol.md), L4).
+- A validator whose consensus thread is blocked stops polling, so it becomes silent. After 2 s, its incoming
+  handshakes wait too.
+- Data that stays unacknowledged for 30 s closes a connection on any lane.
+- The other lanes ping after 10 s without sending, so that firewalls keep their state.
+- Both sides dial, so one reachable direction is enough. A validator whose first dial of a sync connection
+  does not get through asks the peer to dial. A new
+  authenticated connection replaces the old one. When both dial at once, the lower ID has priority.
+- An unanswered connect is repeated every 400 ms. A refused one backs off from 50 to 800 ms.
+- Above 160 peers, the 400 ms and the connect timeouts grow in proportion, and first dials are spread
+  over 14 ms per further peer: a mesh of 601 forms in about 3 s at best.
+- A peer may establish 8 connections per lane at once, then 2 per second.
+
+### Unauthenticated connections
+
+A wrong network, version, ID or key is refused from the ClientHello, before any cryptography.
+A suspended peer gets no answer, which keeps its dialer waiting for up to 10 s. Refusals are counted
+in `refused_handshakes` and logged with their cause, as a warning at most every 10 s.
+
+Limits before authentication apply to the source address (a /64 for IPv6), never to the claimed ID:
+
+| Limit | Value | When exceeded |
+|---|---|---|
+| Pending incoming handshakes | 1,024, or what the [limit of open files](../docs/operators/node.md#host-settings) leaves | the source with the most loses its oldest |
+| Answered handshakes that do not authenticate | 256 per source, then 20/s | the source's handshakes wait, in order |
+| One handshake | 10 s, 32 KiB | closed |
+
+Each peer also has three pending handshakes reserved for the address at which it is dialed. No other address can evict those.
+
+A flood can delay a peer that shares its source address, and can occupy the connector thread, but
+never a lane's thread. Restrict the peer port to members' addresses with a firewall.
+
+### Changing peers and keys
+
+`Transport::set_peers` replaces the peer list. An ID may be listed with several keys and addresses, and a
+connection stays open while its key is listed. A validator lists the keys of the previous epoch as
+**retired**, so that their holders can learn how that epoch ended. While it lacks history, it also lists validators that
+were removed earlier, and answers none of their requests.
+
+| Connection with a retired key | Rule |
+|---|---|
+| Consensus and batch lanes | It gets only the height of its last block. |
+| Sync lane | It gets nothing above that block. |
+| The ID has a current key | Its votes and batches are dropped, it cannot get the ID suspended, and it is refused while the current key is connected. Both sides dial until a connection with current keys replaces it. |
+
+### Incarnations
+
+After a [restart](../docs/operators/recovery.md#restart-records), validators of the reversed chain must not take part in the current one. The handshake therefore compares incarnations.
+If they differ, the consensus and batch lanes carry only control frames, and the sync lane [only the restart records](catch-up.md#restarts).
+Wire version 3, that of release 0.4.0, states the first incarnation. A validator of a later incarnation refuses it.
+
+### Duplicate processes
+
+Each process has a random ID. When another process dials with the keys of a connected peer, the listener
+holds the new connection back and probes the old one. If that closes, or does not answer within 2 s, the
+new one replaces it. Otherwise the new process is told that it is a duplicate. It exits after such reports
+from f + 1 peers within 10 s, or from 2f + 1 if it has already served clients.
+
+### Peer details
+
+On the consensus lane, peers state their build and supported consensus versions. Probes measure the round
+trip and the clock offset: at connection, then at intervals that double from 2 s to 30 s.
+
+### Host settings
+
+- `congestion_control` selects the TCP algorithm. The default is BBR. With 64 or more peers, shards fit TCP's initial window,
+  so consensus connections use CUBIC while their window is at least that. Both need [settings of the host](../docs/operators/node.md#host-settings).
+- So that BBR follows a rising load, the default restarts it every 3 s on consensus and batch connections without unsent bytes.
+- `net.core.rmem_max` must be at least its usual default of 208 KiB. Before Linux 5.14, twice that value also caps
+  every [receive buffer](../docs/developers/transport.md#read-budget).
+- Linux 6.15 and later let the transport cap the retransmission interval at 1 s, which shortens
+  recovery from outages too brief to disconnect, and retransmit a lost vote or batch 50 ms instead of
+  200 ms after the round trip.
+- Broadcasts go to the most distant peers first, by the kernel's minimum round trip in steps of
+  10 ms. A TCP proxy hides the real distance.

@@ -50,3 +50,54 @@ still gets 256 KiB/s.
 One WAN run each, with drifted clocks: rotating leaders gave 1.19 blocks/s and a finality p50 of 949 ms;
 terms of 16 views 1.56 blocks/s and 1,058 ms; with two optimistic views and two worker threads
 1.56 blocks/s and 2,213 ms. The comparison uses the second. Its traffic is 20 to 22 MB per block in each.
+
+## Details of release 0.5.0
+
+These add to [the manual](../docs/developers/protocol.md).
+
+### Certificates without broadcast
+
+- **C1 Direct votes.** A vote goes from its signer to each peer once. The journaled bytes are sent
+  again on a new connection, when a peer catches up, and every 1.9 s while the view is stalled. Each
+  validator assembles certificates itself. It verifies nothing but the leader's and repeated votes until q equal
+  votes are present, then only as many as the quorum needs, each once.
+- **C2 Advertisements.** Every message carries the sender's epoch, view, finalized height, highest
+  finalization, highest complete view, the run of nullified views below its term, whether it can
+  lead, its suspicion, its clocks and its quorum round trip: about 25 bytes. It is sent alone if no vote carried it for
+  550 ms.
+- **C3 Repair.** A validator requests what has been missing for 40 ms, or proportionally longer if T is above 600: certificates
+  that peers advertise, that a proposal needs, or of which it lacks at most three votes, and blocks with
+  f + 1 votes. A request has the bitmap of the signatures or shards already held, and the response
+  contains only the rest; the last W finalizations are kept for this. It asks the nearest peers first, 1, 2, 4, then 8 at a time, and those that
+  failed to answer last, and sends each peer at most 300 / n unanswered requests per second (at least 2). Blocks more than 48 below a certified one are left to catch-up.
+  So are all blocks while its own finalized block is older than T, it holds a higher finalization, and f + 1 peers are over 16 blocks ahead.
+- **C4 Response limits.** Responses cost each peer an equal share of 600 KiB/s, which it may overdraw by
+  one response; a refused request is charged too, so a flood gets nothing. Responses above 4 KiB
+  also share a budget of 768 KiB/s, with a burst of 384 KiB or one peer's, for blocks, and another for signatures.
+  While a shared budget is exhausted, refused peers take turns, the one that has used least first. A turn is a credit for
+  that peer's requests of the next 5 s. After 2T and an idle interval without a finalization, a peer's first copy of each block
+  never exhausts its own budget, and costs the shared one a quarter, within `max_payload_bytes_per_s`.
+- **C5 Advertised skips.** A view that f + 1 peers advertise as nullified counts as skipped in N1
+  and N2. It never advances the view.
+- **C6 Admission.** A vote is accepted only from its signer's connection, for an unfinalized view near
+  the current one or near the start of the next terms, and once per signer, kind and view. A nullify vote
+  is accepted for every unfinalized view of the current term up to the current one. A shard is at most that of `max_block_bytes`. Each peer's
+  shards and proposals that wait for a block have a quota, in which those of earlier terms give way. A response is accepted only while a request
+  to its sender is unanswered.
+- **C7 Suspension.** An invalid signature, an invalid shard, a malformed message, repeated unsolicited
+  responses, or a sustained rate of unanswered requests and repeated obsolete votes above eight times that of C3 disconnects its sender
+  for 30 s, then 120 s, then 480 s. Suspended peers return 2 s apart. Nothing unverified is relayed, so no honest validator is suspended.
+- **C8 Evidence.** Two conflicting votes of one signer in one view are verified and kept.
+- **C9 Shard subscriptions.** A vote carries its shard only to peers that subscribe. A validator
+  subscribes to the nearest 1.2k voters, at least k + 2. Whenever a block that it needs has not decoded after 40 ms,
+  it adds one of that block's voters per missing shard, unless blocks are left to catch-up (C3). If its finalized block is then also 3 s old, it subscribes to nobody.
+  The addition lasts for 2 s, and until the peer that it replaces sends a shard again. Each new source resends its recent shards.
+  To open TCP's windows before a failure, every other voter in turn gets 16 shards of 64 KiB or more, and again when their size has doubled.
+  A peer that has requested a block also gets the header with each notarize vote of that term, since its leader may be withholding proposals.
+- **C10 Expected bytes.** For each block that it votes for or finalizes, a validator [reads](../docs/developers/transport.md#read-budget) two votes and two
+  shards of that block's size from every peer. For each request, it reads the response from that peer. Other bytes
+  get a small share of the link, so useless messages delay their own sender.
+- **C11 Catch-up's knowledge.** A finalization that [catch-up](../docs/developers/catch-up.md) verifies is journaled, advertised and served like any
+  other, before a block below it is imported. A stored transition is adopted when its epoch's consensus starts. The
+  f + 1 honest signers then finalize its block and serve it, whatever its source does. After a start, repair also serves the
+  last 256 stored blocks that no stored finalization covers, up to 128 MiB.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the commands of docs/operators/operations.md, authority.md and incidents.md on four validators, each
-# with its own loopback address.
+# Runs the commands of the procedures in docs/operators on four validators, each with its own loopback
+# address.
 #
 # Usage: tools/check_operations.sh SALTMARSH_PROGRAM
 # Needs curl, openssl, libfaketime, and the example that `cargo build -p saltmarsh --examples` writes
@@ -10,7 +10,7 @@ shopt -s inherit_errexit
 
 PATH=$(dirname "$(realpath "$1")"):$PATH
 example_directory=$(dirname "$(realpath "$1")")/examples
-guide_files=("$(realpath "$(dirname "$0")/../docs/operators")"/{operations,authority,incidents}.md)
+guide_files=("$(realpath "$(dirname "$0")/../docs/operators")"/{operations,recovery,governance,authority,incidents,runbooks}.md)
 tools_directory=$(realpath "$(dirname "$0")")
 work_directory=$(mktemp -d)
 address_prefix=127.$((RANDOM % 250 + 1)).$((RANDOM % 250))

@@ -60,15 +60,15 @@ check_authority() {
     check_issuance 500000 0 2
 
     publish_authority_keys 1 2 3
-    execute_proposal 'A stolen authority key' 1 0 1 2
+    execute_proposal 'Changing the keys' 1 0 1 2
     check_issuance 1000000 1 3
 
     rm authority-*
     for index in 0 1 2; do saltmarsh key generate --output "authority-$index.key" > /dev/null; done
     publish_authority_keys 0 1 2
-    execute_proposal 'A stolen authority key' 2 0
+    execute_proposal 'A stolen authority key' 1 0
     check_issuance 1500000 0 1
-    assert_output "5000.00 EUR issued to account $ACCOUNT" run_block 'A stolen authority key' 3 0
+    assert_output "5000.00 EUR issued to account $ACCOUNT" run_block 'A stolen authority key' 2 0
 }
 
 check_participant_keys() {
@@ -100,13 +100,13 @@ check_participant_keys() {
 # Usage: retire_keys VALIDATOR_INDEX
 retire_keys() {
     sleep 10 # The documented delay
-    BACKUP=backup-after-rotation run_block 'A stolen voting or transport key' 2 "$1"
+    BACKUP=backup-after-rotation run_block 'Rotating keys' 2 "$1"
     [[ ! -e bank-$1/keys/voting-0.key ]]
 }
 
 check_validator_keys() {
     local old_token
-    run_block 'A stolen voting or transport key' 1 1
+    run_block 'Rotating keys' 1 1
     check_network
     retire_keys 1
 
@@ -130,8 +130,8 @@ check_validator_keys() {
 
 check_wrong_clock() {
     (cd bank-2 && echo +1h > clock-offset && systemctl restart)
-    wait_until assert_output clock_skew run_block 'A wrong clock' 1 2 2> /dev/null
-    run_block 'A wrong clock' 2 2
+    wait_until assert_output clock_skew run_block 'A clock is wrong' 1 2 2> /dev/null
+    run_block 'A clock is wrong' 2 2
     check_network
 }
 

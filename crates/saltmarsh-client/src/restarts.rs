@@ -136,7 +136,7 @@ impl Client {
                 if !answer.history.extends(&latest) {
                     return Err(response.build_error(format!(
                         "its restart records end in incarnation {}, which competes with {}; \
-                         follow \"Restart records\" in docs/operators/operations.md",
+                         follow \"Restart records\" in docs/operators/recovery.md",
                         answer.history.get_incarnation(),
                         latest.get_incarnation()
                     )));

@@ -1,4 +1,4 @@
-//! A validator's durable state. `docs/developers/storage.md` specifies the formats.
+//! A validator's durable state. `docs/developers/storage-formats.md` specifies the formats.
 //!
 //! All I/O goes through [`FileSystem`]. This crate reads no clock and starts no thread.
 

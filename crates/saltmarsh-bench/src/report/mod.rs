@@ -1,4 +1,4 @@
-//! The report of a run. `docs/developers/benchmarking.md` defines each figure.
+//! The report of a run. `journal/workload-runner.md` defines each figure.
 
 mod cpu;
 mod emulator;

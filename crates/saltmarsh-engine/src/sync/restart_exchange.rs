@@ -27,7 +27,7 @@ enum Failure {
     #[error("the peer does not supply its records or their transitions")]
     Unavailable,
     #[error(
-        "its restart records compete with this validator's; follow \"Restart records\" in docs/operators/operations.md"
+        "its restart records compete with this validator's; follow \"Restart records\" in docs/operators/recovery.md"
     )]
     Competing,
     #[error(transparent)]

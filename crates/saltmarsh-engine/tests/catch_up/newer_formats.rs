@@ -1,4 +1,4 @@
-//! Intact files of a later release, built as `docs/developers/storage.md` specifies.
+//! Intact files of a later release, built as `docs/developers/storage-formats.md` specifies.
 
 use std::sync::Arc;
 

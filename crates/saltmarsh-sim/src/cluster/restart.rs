@@ -77,7 +77,7 @@ impl Cluster {
         self.checker
             .record_restart(signers, signer.block_store(), is_complete);
         if self.count_unchanged_keys(signers, &previous_set) <= previous_set.max_faulty() {
-            // The other validators must refuse these signers ("Reversed keys" in docs/operators/operations.md).
+            // The other validators must refuse these signers ("Reversed keys" in docs/operators/recovery.md).
             trace!(self, "operators copy the restart records to every node");
             let history = self.nodes[signers[0]].config.restart_history.clone();
             for state in &mut self.nodes {

@@ -1,4 +1,4 @@
-//! The protocol between a follower and its sources (`docs/operators/followers.md`).
+//! The protocol between a follower and its sources (`docs/developers/catch-up.md`).
 //!
 //! A subscription takes the role that consensus has in a validator: it delivers each new block with
 //! its finalization. Catch-up handles everything else.

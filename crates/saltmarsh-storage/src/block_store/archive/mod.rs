@@ -1,4 +1,4 @@
-//! The archive: sealed history in an untrusted object store. `docs/operators/archive.md` specifies the format.
+//! The archive: sealed history in an untrusted object store. `docs/developers/storage-formats.md` specifies the format.
 //!
 //! Invariants:
 //! - A payload or header is pruned only right after its copy was read from the identified archive.

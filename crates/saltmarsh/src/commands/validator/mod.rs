@@ -65,7 +65,7 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         previous: Option<PathBuf>,
     },
-    /// Restart a network that has lost more than f disks. Read docs/operators/operations.md first
+    /// Restart a network that has lost more than f disks. Read docs/operators/recovery.md first
     ///
     /// Every validator of the network must stay stopped from `report` until `finish`. A validator
     /// that alone has lost its disk needs none of this: start it, and it recovers from its peers.

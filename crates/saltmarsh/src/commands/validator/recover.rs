@@ -242,7 +242,7 @@ fn show_plan(
         Err(error) => print_line!(
             "WARNING: {error}. Transfers after the last timestamp will be reversed, although their proofs \
              still verify. So will suspensions, key rotations and authority changes, which makes replaced keys \
-             valid again: repeat them before clients can reach the API (docs/operators/operations.md). \
+             valid again: repeat them before clients can reach the API (docs/operators/recovery.md). \
              Obtain more reports, or sign with --accept-data-loss."
         )?,
     }
@@ -268,7 +268,7 @@ fn print_archive_warning(plan: &RestartPlan, header: &Header) -> Result<()> {
         "WARNING: the archive has final blocks that this restart does not keep: at least {blocks}, until {}. \
          Their transfers were acknowledged, and will be reversed unless an earlier restart has reversed them. \
          A newer disk or backup would keep them. Otherwise copy the archive before signing, to reconcile them, and \
-         follow \"After --accept-data-loss\" in docs/operators/operations.md.",
+         follow \"After --accept-data-loss\" in docs/operators/recovery.md.",
         format_timestamp(header.timestamp_ms)
     )
 }
