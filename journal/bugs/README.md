@@ -1,0 +1,224 @@
+# Bug records
+
+Each record describes a defect, its cause and its fix. [Known issues](../../docs/known-issues.md) lists the open ones, and the [journal](../README.md) the design decisions.
+
+- [`11:13:00PM` was paid 12 hours early](afternoon-time-paid-early.md)
+- [The wait for a resumed payment with an alias had no bound](alias-wait-at-constant-block-time.md)
+- [One participant's requests exhausted a validator's memory](api-jobs-exhaust-memory.md)
+- [A moved archive kept a gap, and a reversed chain stayed in it](archive-differs-from-catalogs.md)
+- [Four storage faults had the wrong effect](archive-errors-misreported.md)
+- [A restore deleted an archive inside the data directory](archive-inside-data-directory.md)
+- [The outbox took an outage of an archive for pruned history](archive-outage-becomes-gap.md)
+- [`HTTP_PROXY` received a loopback archive's payments](archive-uses-http-proxy.md)
+- [Operators with different archives signed different restart blocks](archive-warning-splits-signers.md)
+- [The audit reported a block of a later protocol version as `invalid`](audit-accuses-a-later-protocol.md)
+- [The audit did not distinguish a pruned backup from a damaged one](audit-of-pruned-backups.md)
+- [The audit passed an unreadable archive](audit-passes-unreadable-archive.md)
+- [The audit passed a backup with a false snapshot](audit-skips-snapshots.md)
+- [`authority submit` missed the result of an expired or cancelled proposal](authority-submit-misses-the-result.md)
+- [Backfill filled the disk of an archiving validator](backfill-fills-disk.md)
+- [Backfill ignored a returning peer that held part of a gap](backfill-ignores-partial-holder.md)
+- [Backfill spread a reversed chain to honest validators](backfill-spreads-reversed-chain.md)
+- [A backlog and late batch threads end an honest leader's term](backlog-with-late-batch-threads.md)
+- [A backup kept half of a snapshot, or failed on a repaired sector](backup-copies-unusable-files.md)
+- [A backup counted a truncated object as archived](backup-counts-truncated-object.md)
+- [`backup --previous` dropped blocks of the previous backup](backup-drops-previous-blocks.md)
+- [A backup omitted windows that were pruned while it ran](backup-races-with-pruning.md)
+- [A backup reported blocks that it lacked](backup-reports-damaged-blocks.md)
+- [A backup counted blocks that the archive had lost](backup-trusts-archive.md)
+- [The batch lane ignored a change of the capacity until a restart](batch-lane-keeps-its-initial-rate.md)
+- [Four status requests occupied all API workers](batch-search-blocks-workers.md)
+- [Faulty peers with the best ranks stalled catch-up for a time that grew with f](best-ranked-peers-stall-catch-up.md)
+- [A clock behind block time turned the service rule off](block-time-ahead-disables-service-rule.md)
+- [A row was paid before its date while block time was ahead](block-time-ahead-pays-early.md)
+- [A blocked signer had no timeout, or stopped all later signatures](blocked-signer.md)
+- [A token that blocked at the start of a payment file stalled every file of the host](blocked-token-stalls-payment-files.md)
+- [A peer that always answered `Busy` kept backfill from ending](busy-peer-blocks-backfill.md)
+- [Twelve stalls in a million seeds](campaign-liveness.md)
+- [A forgotten vote in a later epoch](campaign-recovery.md)
+- [Storage failures of the million-seed campaign](campaign-storage.md)
+- [Catch-up kept a needed slow disk from voting for up to 10 s](catch-up-blocks-slow-disk.md)
+- [On a limited link, a lagging validator never caught up, or downloaded five times the data](catch-up-on-a-slow-link.md)
+- [Catch-up without credit got a fraction of the shared rate](catch-up-without-credit.md)
+- [A chained backup dropped an older one that it could not account for](chained-backup-drops-older-backup.md)
+- [A chained backup wrote nothing during an outage of the archive](chained-backup-fails-during-outage.md)
+- [Chained backups inherited a damaged header](chained-backups-inherit-damaged-header.md)
+- [A read of a constantly changing balance timed out](changing-balance-times-out.md)
+- [A new client took f from genesis](client-takes-f-from-genesis.md)
+- [`governance submit` reported a final change as expired](concurrent-governance-submissions.md)
+- [One address kept every new client from connecting](connection-flood-excludes-new-clients.md)
+- [Constant block time stopped checkpoints and pruning](constant-time-stops-checkpoints.md)
+- [An edited or moved copy without references was paid again](copy-without-references-paid-twice.md)
+- [The test of a corrupted record sometimes corrupted another connection](corruption-test-hits-control-frame.md)
+- [A damaged `retained/` was dropped, or failed every later backup](damaged-retained-backup.md)
+- [Dates made a retried invoice new, and never made an undated payment old](dates-misjudge-retries.md)
+- [A key without read access stopped pruning silently](denied-reads-raise-no-alert.md)
+- [Indexes of a reversed chain outlived a restart with data loss](derived-files-outlive-reversed-chain.md)
+- [A caller's lock on the directory blocked payment files](directory-lock-blocks-files.md)
+- [A closed data directory could still be locked](directory-lock-outlives-its-owner.md)
+- [Documented repetitions of a payment file were refused](documented-reruns-refused.md)
+- [Earlier versions of a file were forgotten](earlier-results-not-read.md)
+- [Tests had been eased or excluded](eased-tests.md)
+- [A small edit made a copy new, or a new payroll old](edited-file-misjudged.md)
+- [A kill during the creation of a journal refused the file](empty-journal-refuses-file.md)
+- [A new payment that equals an earlier one was taken for a copy](equal-row-taken-for-copy.md)
+- [`--expect-total` let a cut payee be paid](expected-total-hides-cut-payee.md)
+- [One failed read destroyed an archived object of a reversed chain](failed-read-destroys-reversed-object.md)
+- [Failed reads left a reversed certificate in the archive](failed-read-keeps-reversed-certificate.md)
+- [One false answer kept a validator recovering after the peer was repaired](false-answer-outlasts-repair.md)
+- [One slow clock held block time back while f validators were down or advertised its time](false-clocks-hold-block-time.md)
+- [Honest leaders were named for equivocation, and a silent validator appeared to vote](false-equivocation-and-participation.md)
+- [A false claim of pruning hid the transfers of release 0.2.0](false-pruning-hides-old-transfers.md)
+- [One false reference count damaged the payment record](false-reference-count-damages-record.md)
+- [Faulty validators with starved threads, floods or ground tickets (open)](faults-during-overload.md)
+- [Feed consumers that resumed together never caught up](feed-followers-never-catch-up.md)
+- [One validator could add others' transfers to a participant's feed](feed-includes-unrelated-transfers.md)
+- [Up to f validators could hang a client](few-validators-hang-client.md)
+- [The cache of old transfers outlasted a reversal](file-caches-outlast-reversal.md)
+- [A resumed or concurrent file reported another file's payment as its own](file-claims-other-payment.md)
+- [`find` succeeded for another participant's payment](find-describes-another-payment.md)
+- [`find` reported an outage of the only archive as pruned history](find-hides-archive-outage.md)
+- [One vote for a distant view hid a validator's omitted votes](future-vote-hides-omitted-votes.md)
+- [Outboxes that share a record closed a gap that was still open](gap-closed-against-stale-position.md)
+- [A file that was still being written was paid in part](growing-file-paid-in-part.md)
+- [After all members were replaced, the next epoch cut the network off from its history](history-unreachable-after-replacing-members.md)
+- [A batch over HTTP/1.1 timed out while other clients were reading](http1-body-read-in-small-pieces.md)
+- [An idle network's headers were never pruned](idle-network-keeps-headers.md)
+- [An import of old journals omitted references](import-omits-references.md)
+- [After an import, a slow archive kept a host from paying](import-times-out-on-slow-archive.md)
+- [Blocks imported without their finalization stopped the network](import-without-finalization.md)
+- [A second host paid references that release 0.2.0 had ignored](imported-references-on-second-host.md)
+- [Imported references were lost with the payment record](imports-lost-with-record.md)
+- [Three incident procedures were incomplete](incident-procedures-incomplete.md)
+- [A build of the account index filled a small disk again and again](index-build-fills-disk.md)
+- [An invalid tokens file raises the alert of a stopped validator](invalid-tokens-file-raises-wrong-alert.md)
+- [`governance submit` admitted needed members that could not vote](joiner-without-wal.md)
+- [A key rotation invalidated the validator's lottery tickets](key-rotation-invalidates-tickets.md)
+- [The test of killed payment runs could start before the first block](killed-runs-test-precedes-first-block.md)
+- [Late batch threads let a censor delay batches by 22 s](late-batch-threads-protect-censor.md)
+- [False delays raised T for blocks that honest validators could not vote for](leader-uses-awaited-timeout.md)
+- [Submissions and local reads waited for an unresponsive archive](local-reads-wait-for-archive.md)
+- [No alert showed archived blocks that were known to be lost](lost-archived-blocks-raise-no-alert.md)
+- [The test of retained ledger states needed a slow machine](memory-test-needs-slow-machine.md)
+- [A running validator that missed its own key rotation never rejoined](missed-rotation-locks-out-validator.md)
+- [Missing epoch files raised no alert](missing-epoch-files-raise-no-alert.md)
+- [Two references that differed in the position of a separator were taken for one](moved-separator-matches-reference.md)
+- [A validator's previous address counted as that validator](moved-validator.md)
+- [One slow disk stopped finality while f validators were down](needed-slow-disk.md)
+- [A new client could read a state from before an acknowledged transfer](new-client-reads-old-state.md)
+- [Obsolete votes stalled finality after a slow link was restored](obsolete-votes-after-a-slow-link.md)
+- [A claim could not name an offline signer](offline-signer-claim-refused.md)
+- [A past epoch's wrong `api_url` made every new client fail](old-api-url-strands-clients.md)
+- [An old journal reported reversed batches as settled](old-journal-after-reversal.md)
+- [A journal of release 0.2.0 reported reversed rows as settled](old-journal-of-two-chains.md)
+- [Batches without a result in the record of 0.2.0 were dropped, or blocked everything](old-record-batches-without-result.md)
+- [Shards of failed terms displaced an honest leader's proposals](old-shards-displace-proposals.md)
+- [One bad object hid its window and stopped later work](one-bad-object-blocks-the-archive.md)
+- [One validator could fail `saltmarsh status`](one-validator-fails-status.md)
+- [One faulty validator could omit feed entries and falsify reads](one-validator-falsifies-reads.md)
+- [One wrong clock stopped payments or ended most terms](one-wrong-clock.md)
+- [Operations with an unknown outcome named no safe way to retry](operation-retry-advice.md)
+- [Five faults in ordinary deployments](ordinary-deployments.md)
+- [Cut and shifted amounts were paid in currencies without two decimals](other-currency-scales-misread.md)
+- [A copy was paid during an outage of the only validator that retained its first payments](outage-hides-copy.md)
+- [Intact blocks counted as lost long after an outage of reads](outage-keeps-lost-blocks.md)
+- [An outage pruned blocks within the retention](outage-prunes-retained-blocks.md)
+- [The outbox attributed rejections to the wrong payment](outbox-attributes-wrong-rejection.md)
+- [A fork or a copy of the state directory lost stored payments](outbox-loses-payments-after-fork.md)
+- [A panic in an outbox's task left its callers waiting](outbox-panic-hangs-callers.md)
+- [The outbox paid an altered row of its queue](outbox-pays-altered-queue-row.md)
+- [The queue's file and its outbox diverged](outbox-queue-diverges-from-memory.md)
+- [The outbox stopped paying or answering](outbox-stalls-without-error.md)
+- [An output path replaced a secret key](output-replaces-secret-key.md)
+- [Two hosts paid a row without a reference twice](overlapping-hosts-pay-twice.md)
+- [An overload replaces honest leaders](overload-replaces-honest-leaders.md)
+- [One participant made a validator close every health check](participant-fails-health-checks.md)
+- [The manual told payees to run a forbidden command](payee-batch-command-forbidden.md)
+- [Payee confirmation accepted either of two participants with one name](payee-name-is-ambiguous.md)
+- [The payee's bank read the payer's `insufficient_funds`](payee-reads-rejection.md)
+- [A retry with a reference overlooked a pending attempt](pending-attempt-overlooked.md)
+- [`--validator` failed after that validator had moved](pinned-read-after-move.md)
+- [One peer stopped all pruning](pinned-snapshot-stops-pruning.md)
+- [`governance submit --validator` missed its own transition](pinned-submission-misses-its-transition.md)
+- [Proposals of a replaced authority executed in the block of its replacement](proposal-after-set-keys.md)
+- [A damaged certificate of a pruned window was never repaired](pruned-certificate-is-never-repaired.md)
+- [A restored backup left a permanent gap](pruned-gap-never-backfilled.md)
+- [An error said that `--accept-pruned-history` is needed once](pruned-history-error-says-once.md)
+- [Accepting pruned history paid a killed run's rows again](pruned-run-paid-twice.md)
+- [Pruning after a stale verification](pruning-after-stale-verification.md)
+- [Pruning against an empty mount point](pruning-against-empty-mount-point.md)
+- [With pruning, a silent validator or unequal retention stopped searches and outboxes](pruning-stops-searches.md)
+- [Python reported a replaced chain as `unresolved`](python-hides-replaced-chain.md)
+- [Python aborted at exit while its own signer was running](python-signer-aborts-at-exit.md)
+- [Ctrl-C in a Python signer became SignerError](python-signer-swallows-interrupt.md)
+- [`verify_proof.py` exited with 0 for a rejected transfer](python-verifier-accepts-rejection.md)
+- [`verify_proof.py` ignored all but the last `--pin`](python-verifier-ignores-repeated-option.md)
+- [A timeout that was raised during an outage outlasted it](raised-timeout-after-outage.md)
+- [A temporary read error hid blocks permanently](read-error-is-permanent.md)
+- [A chained backup dropped intact blocks after read errors](read-errors-drop-previous-backup.md)
+- [The payment record reported reversed payments as settled](record-reports-reversed-payments.md)
+- [A `recover` step overwrote the loss time](recover-overwrites-loss-time.md)
+- [A payment was resumed after its terminal error](refused-payment-resumed.md)
+- [A file retried a row that it had reported as rejected](rejected-row-retried.md)
+- [`transfer` reported a rejection as already paid](rejection-reported-as-paid.md)
+- [A retry and an export that lists its row again were compared in only one order](relisted-rows-paid-twice.md)
+- [A removed validator counted toward the f + 1 claims of catch-up](removed-validator-confirms-lag.md)
+- [A removed validator counted toward f + 1](removed-validator-confirms-reads.md)
+- [One peer used up the shared repair budget](repair-budget-starvation.md)
+- [Batches that were posted to every validator starved other participants](repeated-submissions-starve-others.md)
+- [A file was paid again after its references were rewritten](resaved-file-paid-twice.md)
+- [A successful response lacked the finalized height](response-lacks-height.md)
+- [Equal restart digests could stand for different votes](restart-digest-omits-view.md)
+- [A restarted validator no longer answered with its previous transport key](restart-forgets-previous-transport-key.md)
+- [A restart did not report the archived blocks that it reversed](restart-ignores-archive.md)
+- [`recover plan` failed if the only survivor was catching up](restart-plan-fails-during-catch-up.md)
+- [A restart with data loss reinstated stolen keys without a warning](restart-reinstates-stolen-keys.md)
+- [Files that differ in their extension shared a results file](results-file-shared.md)
+- [After `retire-keys`, the latest backup could not restart the network](retired-keys-block-restart.md)
+- [A pending `retire-keys` deleted the current keys](retirement-deletes-current-keys.md)
+- [Comparing retries through their sources paid some rows twice and refused others](retry-comparison-regressions.md)
+- [A retry derived another reference, and the invoice was paid twice](retry-derives-another-reference.md)
+- [A retry was compared without the file that it was copied from](retry-detached-from-source.md)
+- [After a retry, the next payroll was settled without being paid](retry-matches-any-title.md)
+- [The retry of a mapped export was refused](retry-of-mapped-export-refused.md)
+- [The results of a retry had two status columns](retry-results-repeat-status.md)
+- [A validator that returned with a reversed chain stopped the others](reversed-chain-returns.md)
+- [A finalization of a reversed chain survived in a restored backup](reversed-finalization-survives-restore.md)
+- [After a restart with data loss, a resumed payment ignored its own rejection](reversed-height-hides-rejection.md)
+- [A reversed epoch change survived a restart with data loss](reversed-transition-survives-restart.md)
+- [A revoked token kept a long poll open](revoked-token-keeps-long-poll.md)
+- [A pending scheme change reinstated stolen keys](scheme-change-reinstates-retired-keys.md)
+- [The scrub and backups skipped the epoch files of pruned windows](scrub-skips-pruned-epochs.md)
+- [A second proposal repeated an issuance, and a repeated submission looked refused](second-proposal-repeats-issuance.md)
+- [A second restart with data loss could have a lower view than the first](second-restart-below-first.md)
+- [A second restart from a newer backup lost that backup's archived blocks](second-restart-loses-archived-blocks.md)
+- [A validator revealed a second ticket after it lost its replaced secrets](second-ticket-after-disk-damage.md)
+- [A settled batch was reported as refused or rejected](settled-batch-reported-as-refused.md)
+- [An operation that settled exited with 1](settled-operation-exits-with-1.md)
+- [Blocked calls of a signer stopped the outbox](signer-outage-exhausts-threads.md)
+- [Pruning one segment discarded all backfilled history](size-limit-drops-backfilled-history.md)
+- [A slow clock protected a leader that held block time back](slow-clock-protects-stale-leader.md)
+- [Slow responses of faulty peers disabled hedging in catch-up](slow-peers-disable-hedging.md)
+- [Any stall let a snapshot replace a forked chain](snapshot-on-forked-chain.md)
+- [The backup of a validator that was behind looked current](stale-backup-is-silent.md)
+- [A report of an abandoned restart counted as an intact WAL](stale-restart-report.md)
+- [A benchmark test fails if its leader loses the term before the attack (open)](starved-leader-skips-its-attack.md)
+- [The status page's test of a failed term raced with the term](status-page-test-races.md)
+- [With `accept_pruned_history`, a stored payment was paid twice](stored-payment-repeated-in-pruned-blocks.md)
+- [A surplus field paid another payee another amount](surplus-field-shifts-payment.md)
+- [A payroll whose month was in a title was settled without being paid](title-date-ignored.md)
+- [A command that signed with a token could crash as it exited](token-crashes-at-exit.md)
+- [A total row was paid](total-row-paid.md)
+- [A transition without its block stopped the network during a removal](transition-without-block.md)
+- [A file that release 0.2.0 did not finish was paid again](unfinished-old-file-paid-twice.md)
+- [`--batch-id` with `--reference` trusted the status `unknown`](unknown-batch-can-still-execute.md)
+- [Two temporary states of the history got a final answer](unreadable-history-answered-as-final.md)
+- [A copy was paid again beside an unreadable journal](unreadable-journal-ignored.md)
+- [An unreadable next key file disabled the current key](unreadable-next-key.md)
+- [Accepted timing parameters failed on an idle network](unusable-timing-parameters.md)
+- [An unfinished file of an earlier release was resumed after its copy was paid](upgraded-file-paid-twice.md)
+- [With four validators, one false delay and one slow disk protect a censor](upper-median-protects-censor.md)
+- [Valid payment files were refused with a wrong cause](valid-cells-and-headers-refused.md)
+- [The verifiers disagreed on malformed trust anchors](verifiers-disagree-on-anchors.md)
+- [A wrong clock pruned retained history](wrong-clock-prunes-history.md)
+- [The SDKs and the program derived different references from one text](zero-padded-reference-has-two-uuids.md)
