@@ -194,7 +194,7 @@ faulty leader, and the bytes per executed transfer are at most 1.5 times those o
 | Packet loss | A lost packet blocks its connection until a fast retransmission, a tail loss probe or a timeout. Congestion windows and queue limits are not modelled. |
 | CPU and disk | Fixed times per message, signature, verification, payload byte and sync (`src/cluster/cpu.rs`), with a core per task. Under contention, the tasks take turns on a share of one core, without preemption. |
 | Clients | Poisson arrivals, log-normal batch sizes, and Zipf frequencies of 200 participants and of the honest validators. They retry only after a refusal. |
-| `--sdk-clients N` | Instead, N clients run the SDK's [dispatcher](../docs/participants/sdk.md#failover-and-overload) against all validators, with the WAN's delay but no bandwidth limit. `--ingress-fault` selects what faulty validators do to them, and `--outage-s` restarts all validators. |
+| `--sdk-clients N` | Instead, N clients run the SDK's [dispatcher](../docs/reference/client.md#failover-and-overload) against all validators, with the WAN's delay but no bandwidth limit. `--ingress-fault` selects what faulty validators do to them, and `--outage-s` restarts all validators. |
 
 At 10,000 transfers/s, a virtual second takes about 0.3 s at n = 31 and 2 s at n = 151. Every validator
 executes every block, so a lower `--transfers-per-s` is faster.

@@ -65,8 +65,8 @@ These add to [the manual](../docs/developers/storage.md).
 | `segments/` | payloads, outcomes and [entry values](../docs/reference/proof-format.md#stored-blocks) of nonempty blocks | permanently, unless pruned |
 | `finalizations/` | one finalization per checkpoint; the last of each epoch | as long as the headers; permanently |
 | `validator-sets/` | the validator set of each epoch after genesis | permanently |
-| `account-index/` | the [account index](../docs/reference/feed.md#account-index), rebuilt if lost | as long as the payloads |
-| `reference-index/` | the [reference index](../docs/reference/feed.md#reference-index), rebuilt if lost | as long as the payloads |
+| `account-index/` | the [account index](../docs/reference/feed.md#indexes), rebuilt if lost | as long as the payloads |
+| `reference-index/` | the [reference index](../docs/reference/feed.md#indexes), rebuilt if lost | as long as the payloads |
 | `archive-*`, `archived-blocks/`, `blocks/archived-*` | the identity and the catalogs of the [archive](archive.md#local-disk), rebuilt if lost | permanently |
 | `snapshots/` | ledger state at checkpoints | the last two, and any that a peer is downloading |
 | `evidence/` | equivocation evidence, one item per signer and epoch | the last 1,024 items |

@@ -37,7 +37,7 @@ change for certain, pass the height that `submit` prints as `--min-height`.
 
 When a [history backup](../docs/operators/operations.md#backup-and-restore) has a block of the new epoch, delete the old keys and their
 copies. A quorum of leaked retired keys can sign a false history for auditors who have no
-[pin](../docs/auditors/auditing.md#pinned-checkpoints). A [restart](../docs/operators/recovery.md#losing-more-than-f-disks) from an older backup needs the old
+[pin](../docs/auditors/proofs.md#pinned-checkpoints). A [restart](../docs/operators/recovery.md#losing-more-than-f-disks) from an older backup needs the old
 keys. Without `--backup`, `retire-keys` therefore leaves their deletion to the next `validator backup` that has such a block.
 That keeps the keys that a later change has made current. Keys that no earlier set names, such as those of a pending request, are kept and listed. `retire-keys` itself fails if the keys have changed since the export.
 It also deletes nothing while a `request replace` from this key directory can make a retired key current again. Any membership change revokes that request. If it was never signed or can get no
