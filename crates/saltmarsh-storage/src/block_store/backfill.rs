@@ -151,8 +151,8 @@ impl BlockStore {
         list_archived: impl FnOnce(&ArchiveState) -> Option<rangemap::RangeSet<u64>>,
     ) -> Vec<RangeInclusive<Height>> {
         let (mut chain, archived_heights) = {
-            let state = self.0.state.lock();
-            (state.chain.clone(), list_archived(&state.archive))
+            let (state, archive) = self.lock_states();
+            (state.chain.clone(), list_archived(&archive))
         };
         for range in archived_heights.into_iter().flatten() {
             chain.pruned_payloads.remove(range);
@@ -287,7 +287,7 @@ impl BlockStore {
                 writer.segments.start.end_height = self.get_prune_height().0;
             }
             self.flush_layers(writer)?;
-            self.erase_window_slots(windows)
+            self.0.archive.erase_window_slots(windows)
         })
     }
 
@@ -300,7 +300,7 @@ impl BlockStore {
         blocks: Option<&[Arc<ExecutedBlock>]>,
     ) {
         let chain = self.0.state.lock().chain.clone();
-        let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
+        let pruned_headers = self.0.archive.list_pruned_headers();
         let [
             mut added_headers,
             mut added_payloads,

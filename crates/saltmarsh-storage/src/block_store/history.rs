@@ -125,7 +125,7 @@ impl BlockStore {
     /// is pruned.
     fn locate_retained_node(&self, level: u32, index: u64) -> Option<(&SlotFile, u64)> {
         let slot_index = get_slot_index(level.checked_sub(WINDOW_LEVEL + 1)?, index);
-        Some((&self.0.archive_files.as_ref()?.history, slot_index))
+        Some((self.0.archive.get_history_file()?, slot_index))
     }
 
     /// Durably copies the nodes that end with window `window_index` and cover earlier ones too.

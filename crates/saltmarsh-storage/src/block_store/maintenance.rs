@@ -40,13 +40,10 @@ impl BlockStore {
             }
         }
         let is_pass_complete = height >= durable_height;
-        let state = &mut *self.0.state.lock();
+        let (mut state, mut archive) = self.lock_states();
         state.chain.scrubbed_height = height;
         if is_pass_complete {
-            (
-                state.chain.scrubbed_height,
-                state.archive.scrubbed_epoch_count,
-            ) = (0, 0);
+            (state.chain.scrubbed_height, archive.scrubbed_epoch_count) = (0, 0);
         }
         Ok(ScrubProgress {
             height: Height(height),
@@ -59,7 +56,7 @@ impl BlockStore {
     /// leads to them. Returns their size, which is about `max_bytes` unless none is left.
     fn scrub_pruned_epochs(&self, max_bytes: u64) -> Result<u64> {
         let (last_range, mut epoch) = {
-            let archive = &self.0.state.lock().archive;
+            let archive = &*self.0.archive.lock_state();
             let last_range = archive.pruned_headers.last().cloned();
             (last_range, archive.scrubbed_epoch_count)
         };
@@ -73,7 +70,7 @@ impl BlockStore {
             checked_bytes += self.scrub_transition(epoch)?;
             epoch += 1;
         }
-        self.0.state.lock().archive.scrubbed_epoch_count = epoch;
+        self.0.archive.lock_state().scrubbed_epoch_count = epoch;
         Ok(checked_bytes)
     }
 

@@ -4,8 +4,8 @@
 //! - Every change first enters an in-memory [`Layer`], where it is readable. A flush writes the
 //!   layers, syncs them, writes a commit, and only then drops them.
 //! - Only a commit makes stored data part of the chain after a restart.
-//! - No thread performs I/O while it holds the `state` or `cache` lock. Lock order: `writer`, then
-//!   one of those two.
+//! - No thread performs I/O while it holds the `state`, `archive` or `cache` lock. Lock order: `writer`,
+//!   then either `cache`, or `state` and then `archive`.
 
 mod above_tip;
 pub(crate) mod account_index;
@@ -43,7 +43,7 @@ use saltmarsh_types::{
 };
 
 pub use self::above_tip::BlocksAboveTip;
-use self::archive::{ArchiveFiles, ArchiveReader, ArchiveState};
+use self::archive::{Archive, ArchiveReader};
 pub use self::backfill::MissingRanges;
 use self::cache::Cache;
 pub(crate) use self::commit::COMMIT_PATHS;
@@ -153,7 +153,6 @@ struct State {
     tail: Layer,
     /// Earlier layers, oldest first.
     frozen_layers: Vec<Arc<Layer>>,
-    archive: ArchiveState,
     recheck: RecheckState,
 }
 
@@ -180,7 +179,7 @@ struct Shared {
     headers: HeaderFiles,
     locations: SlotFile,
     history: SlotFile,
-    archive_files: Option<ArchiveFiles>,
+    archive: Arc<Archive>,
     state: Mutex<State>,
     cache: Mutex<Cache>,
     writer: Mutex<Writer>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltmarsh_types::{Digest, Genesis, Height, ProtocolVersion};
 
-use super::archive::ArchiveFiles;
+use super::archive::Archive;
 use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
 use super::flush::Writer;
 use super::header_files::HeaderFiles;
@@ -34,6 +34,7 @@ impl BlockStore {
         let subdirectories = [IMMUTABLE_DIRECTORIES.as_slice(), &[MUTABLE_DIRECTORY]].concat();
         let directory = DataDirectory::open(file_system, *genesis.network_id(), &subdirectories)?;
         let restart_history = read_restart_history(&directory.file_system, directory.network_id)?;
+        let restart_history = Arc::new(restart_history);
         let has_restarts = !restart_history.records().is_empty();
         let (commit_files, commit, integrity) = CommitFiles::open(&directory, has_restarts)?;
         let shared = Arc::new(Shared {
@@ -43,7 +44,7 @@ impl BlockStore {
                 .get_checkpoint_schedule(ProtocolVersion::V2),
             genesis_header: genesis.build_block().header,
             genesis_validator_set: genesis.validator_set().clone(),
-            restart_history: Arc::new(restart_history),
+            restart_history: restart_history.clone(),
             headers: HeaderFiles::open(&directory)?,
             locations: SlotFile::open(
                 &directory,
@@ -57,7 +58,7 @@ impl BlockStore {
                 b"SM1:HIST",
                 size_of::<Digest>(),
             )?,
-            archive_files: ArchiveFiles::open(&directory, config.has_archive)?,
+            archive: Arc::new(Archive::open(&directory, restart_history, &config)?),
             state: Mutex::default(),
             cache: Mutex::default(),
             writer: Mutex::new(Writer {
@@ -69,14 +70,13 @@ impl BlockStore {
             directory,
         });
         let store = Self(shared, None);
-        store.load_pruned_windows()?;
         let mut commit = match commit {
             Some(commit) => commit,
             None => store.reconstruct_commit()?,
         };
         commit.chain.is_tip_lowered |= integrity == Integrity::Damaged;
         store.restore_locations(&mut commit)?;
-        store.load_archive_state(&mut commit.chain)?;
+        store.0.archive.load_catalogs(&mut commit.chain)?;
         store.install_commit(commit)?;
         Ok(store)
     }

@@ -45,8 +45,8 @@ impl BlockStore {
                 selected = self.select_segments(segments, policy, min_retained_height.0)?;
             }
             if self.has_archive() {
-                let mut state = self.0.state.lock();
-                state.archive.retain_verified_segments(&mut selected);
+                let mut archive = self.0.archive.lock_state();
+                archive.retain_verified_segments(&mut selected);
             }
             let previous_height = self.get_prune_height();
             for (&segment_id, heights) in &selected {
@@ -245,11 +245,8 @@ impl BlockStore {
         min_retained_height: u64,
     ) -> Result<()> {
         let (stored_heights, archived_heights) = {
-            let state = self.0.state.lock();
-            (
-                state.chain.list_stored_payloads(),
-                state.archive.heights.clone(),
-            )
+            let (state, archive) = self.lock_states();
+            (state.chain.list_stored_payloads(), archive.heights.clone())
         };
         let mut prune_height = segments.start.end_height;
         for height in stored_heights.into_iter().flatten() {
@@ -291,11 +288,11 @@ impl BlockStore {
         min_retained_height: u64,
     ) -> Result<RangeSet<u64>> {
         let (pruned_heights, eligible_heights) = {
-            let state = self.0.state.lock();
+            let (state, archive) = self.lock_states();
             let present_heights = state.chain.missing_payloads.gaps(&(0..u64::MAX)).collect();
             (
                 state.chain.pruned_payloads.clone(),
-                &state.archive.heights & &present_heights,
+                &archive.heights & &present_heights,
             )
         };
         // Empty blocks have no size, so a size limit selects them once it has selected earlier ones.

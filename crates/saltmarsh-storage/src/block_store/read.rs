@@ -278,7 +278,8 @@ impl BlockStore {
                 Ok((None, end_height)) => height = end_height,
                 Err(error @ (ReadError::Pruned | ReadError::Missing | ReadError::Corrupt)) => {
                     first_error.get_or_insert(error);
-                    let State { chain, archive, .. } = &*self.0.state.lock();
+                    let (state, archive) = self.lock_states();
+                    let chain = &state.chain;
                     let gap = chain
                         .pruned_payloads
                         .get(&height)
@@ -326,14 +327,14 @@ impl BlockStore {
             return Ok(self.0.genesis_header.clone());
         }
         {
-            let state = self.0.state.lock();
+            let (state, archive) = self.lock_states();
             let chain = &state.chain;
             if height >= chain.tip.height.0 {
                 return (height == chain.tip.height.0)
                     .then(|| chain.tip.clone())
                     .ok_or(ReadError::AboveTip);
             }
-            if state.archive.pruned_headers.contains(&height) {
+            if archive.pruned_headers.contains(&height) {
                 return Err(ReadError::Pruned);
             }
             if let Some(header) = state.find_unflushed(|layer| layer.headers.get(&height)) {
@@ -349,7 +350,7 @@ impl BlockStore {
         self.record_corrupt_header(height)?;
         // If the slot of a pruned window is lost, so are all its headers.
         let heights = get_window_heights(height);
-        if self.0.archive_files.is_some() && self.are_payloads_pruned(heights.clone()) {
+        if self.0.archive.has_files() && self.are_payloads_pruned(heights.clone()) {
             let missing_heights = self.0.state.lock().chain.missing_headers.clone();
             for height in missing_heights
                 .gaps(&(heights.start.max(1)..heights.end))
@@ -365,11 +366,13 @@ impl BlockStore {
 
     /// Fails if another thread has pruned the header at `height` during its read.
     fn record_corrupt_header(&self, height: u64) -> ReadResult<()> {
-        let State { chain, archive, .. } = &mut *self.0.state.lock();
+        let (mut state, archive) = self.lock_states();
         if archive.pruned_headers.contains(&height) {
             return Err(ReadError::Pruned);
         }
-        chain.record_corruption(height, |chain| &mut chain.missing_headers);
+        state
+            .chain
+            .record_corruption(height, |chain| &mut chain.missing_headers);
         Ok(())
     }
 

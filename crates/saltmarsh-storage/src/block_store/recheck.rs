@@ -146,9 +146,9 @@ impl BlockStore {
     /// Whether the payload at `height` is unavailable although the segment of `location` is retained.
     fn is_payload_hidden(&self, height: u64, location: &Location) -> Result<bool> {
         let is_unavailable = {
-            let state = self.0.state.lock();
+            let (state, archive) = self.lock_states();
             state.segment_ids.contains(&location.segment_id())
-                && !state.archive.pruned_headers.contains(&height)
+                && !archive.pruned_headers.contains(&height)
                 && (state.chain.missing_payloads.contains(&height)
                     || state.chain.pruned_payloads.contains(&height))
         };

@@ -52,7 +52,7 @@ impl BlockStore {
     /// Moves the tip of `chain` to the highest block below `end_height` whose header and history
     /// frontier are local.
     fn lower_tip(&self, chain: &mut ChainState, end_height: u64) -> Result<()> {
-        let absent_heights = &chain.missing_headers | &self.0.state.lock().archive.pruned_headers;
+        let absent_heights = &chain.missing_headers | &self.0.archive.lock_state().pruned_headers;
         let local_ranges = Vec::from_iter(absent_heights.gaps(&(0..end_height)));
         let genesis = ChainState::from_genesis(&self.0.genesis_header);
         (chain.tip, chain.frontier) = (genesis.tip, genesis.frontier);
@@ -86,7 +86,7 @@ impl BlockStore {
             snapshot_store::list_paths_from(file_system, Height(end_height))?,
             self.list_epoch_paths_from(Height(end_height), truncation.first_open_epoch)?,
             self.list_reference_paths_from(end_height)?,
-            self.list_catalog_paths_from(end_height)?,
+            self.0.archive.list_catalog_paths_from(end_height)?,
         ];
         Ok(paths.concat())
     }
@@ -103,7 +103,7 @@ impl BlockStore {
             segments.end.end_height = segments.end.end_height.min(end_height);
             shared.state.lock().chain = truncation.chain;
             self.flush_layers(writer)?;
-            self.erase_archive_slots_from(end_height)?;
+            shared.archive.erase_slots_from(end_height)?;
             let first_node_index = history::get_slot_index(0, end_height);
             shared.history.erase_slots_from(first_node_index)?;
             let mut slot_files = shared.headers.list_slot_files();
@@ -144,9 +144,9 @@ impl BlockStore {
             return Ok(None);
         };
         let Truncation { chain, .. } = self.plan_truncation(height)?;
-        let state = &mut *self.0.state.lock();
+        let (mut state, mut archive) = self.lock_states();
         let heights = get_window_heights(height.0).start..u64::MAX;
-        state.archive.pruned_headers.remove(heights);
+        archive.pruned_headers.remove(heights);
         (state.tip_digest, state.durable_tip) = (chain.tip.compute_digest(), chain.tip.clone());
         state.chain = chain;
         Ok(Some(height))

@@ -99,7 +99,7 @@ impl BlockStore {
         };
         let activity = self.read_activity(&*file, window, account)?;
         if activity.is_none() {
-            self.remove_index_file(&id)?;
+            self.0.archive.remove_index_file(&id)?;
         }
         Ok(activity)
     }
@@ -108,7 +108,7 @@ impl BlockStore {
     pub fn list_unindexed_windows(&self) -> Result<Vec<IndexWindow>> {
         let directory = &self.0.directory;
         let local = directory.list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
-        let mut indexed = self.list_archived_files(IndexKind::Account);
+        let mut indexed = self.0.archive.list_index_files(IndexKind::Account);
         indexed.extend(
             local
                 .into_iter()
@@ -131,7 +131,7 @@ impl BlockStore {
             return Ok(());
         }
         let mut windows = self.list_pruned_index_windows()?.into_iter();
-        windows.try_for_each(|window| self.remove_index_file(&window.get_file_id()))
+        windows.try_for_each(|window| self.0.archive.remove_index_file(&window.get_file_id()))
     }
 
     /// Durably removes the index files that cover a block above `tip_height`. A restart with data
@@ -141,7 +141,9 @@ impl BlockStore {
         let mut numbers = directory.list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
         numbers.retain(|&number| number >= IndexWindow::from_height(tip_height.next()).0);
         for &number in &numbers {
-            self.remove_index_file(&IndexWindow(number).get_file_id())?;
+            self.0
+                .archive
+                .remove_index_file(&IndexWindow(number).get_file_id())?;
         }
         if !numbers.is_empty() {
             directory.file_system.sync_directory(INDEX_DIRECTORY)?;

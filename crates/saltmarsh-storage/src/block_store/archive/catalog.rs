@@ -7,7 +7,7 @@ use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{Decode, DecodeError, Digest, Encode, Height, Reader, impl_struct_codec};
 
 use super::window::{format_heights, parse_heights};
-use super::{ArchiveState, get_window_heights};
+use super::{Archive, ArchiveState, get_window_heights};
 use crate::block_store::lookup::{ReadError, ReadResult};
 use crate::envelope::{CHECKSUM_BYTES, DataDirectory, Tag};
 use crate::{BlockStore, Result};
@@ -106,34 +106,24 @@ impl ArchiveState {
     }
 }
 
-impl BlockStore {
-    /// Returns the catalog that covers `height`, or removes it if it is damaged.
-    pub(in crate::block_store) fn read_catalog(&self, height: u64) -> ReadResult<Catalog> {
-        match self.read_catalog_file(height) {
-            Err(ReadError::Pruned | ReadError::Corrupt)
-                if self.is_header_pruned(Height(height)) =>
-            {
-                self.read_pruned_catalog(height)
-            }
-            result => result,
-        }
+impl Archive {
+    /// Returns the heights of the catalog file that covers `height`.
+    fn locate_catalog(&self, height: u64) -> ReadResult<Range<u64>> {
+        let state = self.lock_state();
+        // Until the writer has looked for the block, the archive may have it.
+        let is_undecided = self.is_enabled
+            && !state.absent_heights.contains(&height)
+            && !state.pruned_headers.contains(&height);
+        state.find_catalog(height).ok_or(match is_undecided {
+            true => ReadError::Missing,
+            false => ReadError::Pruned,
+        })
     }
 
-    fn read_catalog_file(&self, height: u64) -> ReadResult<Catalog> {
-        let heights = {
-            let archive = &self.0.state.lock().archive;
-            // Until the writer has looked for the block, the archive may have it.
-            let is_undecided = self.has_archive()
-                && !archive.absent_heights.contains(&height)
-                && !archive.pruned_headers.contains(&height);
-            archive.find_catalog(height).ok_or(match is_undecided {
-                true => ReadError::Missing,
-                false => ReadError::Pruned,
-            })?
-        };
-        let block_digest = self.read_local_header(heights.end - 1)?.compute_digest();
+    /// Removes the catalog file of `heights` if it is damaged or does not end with `block_digest`.
+    fn read_catalog_file(&self, heights: Range<u64>, block_digest: Digest) -> ReadResult<Catalog> {
         let path = get_catalog_path(&heights);
-        match self.0.directory.read_value::<Catalog>(&path, TAG)? {
+        match self.directory.read_value::<Catalog>(&path, TAG)? {
             Some(catalog)
                 if catalog.heights == heights
                     && catalog.summary.last_block_digest == block_digest =>
@@ -148,12 +138,8 @@ impl BlockStore {
     }
 
     /// Returns the paths of the catalogs in the window of `height` and in later ones.
-    pub(in crate::block_store) fn list_catalog_paths_from(
-        &self,
-        height: u64,
-    ) -> Result<Vec<String>> {
+    pub fn list_catalog_paths_from(&self, height: u64) -> Result<Vec<String>> {
         let names = self
-            .0
             .directory
             .file_system
             .list_directory(CATALOG_DIRECTORY)?;
@@ -164,28 +150,47 @@ impl BlockStore {
 
     /// Replaces the catalogs that overlap `catalog`.
     pub(super) fn write_catalog(&self, catalog: &Catalog) -> Result<()> {
-        let (heights, directory) = (&catalog.heights, &self.0.directory);
+        let (heights, directory) = (&catalog.heights, &self.directory);
         directory.write_value(&get_catalog_path(heights), TAG, catalog)?;
         let replaced = {
-            let archive = &mut self.0.state.lock().archive;
-            let replaced = archive.list_catalogs(heights);
+            let state = &mut *self.lock_state();
+            let replaced = state.list_catalogs(heights);
             replaced
                 .iter()
-                .for_each(|other| archive.remove_catalog(other));
-            archive.insert_catalog(heights.clone());
+                .for_each(|other| state.remove_catalog(other));
+            state.insert_catalog(heights.clone());
             replaced
         };
         let mut others = replaced.iter().filter(|&other| other != heights);
         others.try_for_each(|other| directory.file_system.remove_file(&get_catalog_path(other)))
     }
 
-    pub(super) fn remove_catalog(&self, heights: Range<u64>) -> Result<()> {
-        let file_system = &self.0.directory.file_system;
+    fn remove_catalog(&self, heights: Range<u64>) -> Result<()> {
+        let file_system = &self.directory.file_system;
         file_system.remove_file(&get_catalog_path(&heights))?;
-        let archive = &mut self.0.state.lock().archive;
-        if archive.find_catalog(heights.start).as_ref() == Some(&heights) {
-            archive.remove_catalog(&heights);
+        let state = &mut *self.lock_state();
+        if state.find_catalog(heights.start).as_ref() == Some(&heights) {
+            state.remove_catalog(&heights);
         }
         Ok(())
+    }
+}
+
+impl BlockStore {
+    /// Returns the catalog that covers `height`, or removes it if it is damaged.
+    pub(in crate::block_store) fn read_catalog(&self, height: u64) -> ReadResult<Catalog> {
+        let archive = &self.0.archive;
+        let result = archive.locate_catalog(height).and_then(|heights| {
+            let block_digest = self.read_local_header(heights.end - 1)?.compute_digest();
+            archive.read_catalog_file(heights, block_digest)
+        });
+        match result {
+            Err(ReadError::Pruned | ReadError::Corrupt)
+                if self.is_header_pruned(Height(height)) =>
+            {
+                self.read_pruned_catalog(height)
+            }
+            result => result,
+        }
     }
 }

@@ -20,10 +20,7 @@ impl BlockStore {
         objects: Arc<dyn ObjectStore>,
         copied_heights: &RangeSet<u64>,
     ) -> Result<()> {
-        let mut unconfirmed_heights = {
-            let state = self.0.state.lock();
-            &state.archive.heights & &state.chain.pruned_payloads
-        };
+        let mut unconfirmed_heights = self.list_only_archived_heights();
         let (reader, mut next_height) = (self.with_archive(objects.clone()), 0);
         while let Some(range) = unconfirmed_heights
             .overlapping(next_height..u64::MAX)
@@ -51,7 +48,7 @@ impl BlockStore {
             }
             unconfirmed_heights = subtract_ranges(&unconfirmed_heights, &confirmed_heights);
         }
-        let archive = &mut self.0.state.lock().archive;
+        let archive = &mut *self.0.archive.lock_state();
         archive.lost_heights = unconfirmed_heights.clone();
         archive.irreparable_heights = unconfirmed_heights;
         Ok(())

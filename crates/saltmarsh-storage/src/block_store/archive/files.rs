@@ -2,26 +2,26 @@
 
 use saltmarsh_types::{Digest, Encode};
 
-use super::ArchiveState;
 use super::catalog::Outlier;
 use super::index_file::FileCatalog;
 use super::pruned_windows::PrunedWindow;
+use super::{Archive, ArchiveState, get_window_heights};
 use crate::block_store::commit::ChainState;
 use crate::block_store::slot_file::SlotFile;
 use crate::block_store::{history, reference_index};
 use crate::envelope::{DataDirectory, Tag};
-use crate::{BlockStore, IndexWindow, Result};
+use crate::{IndexWindow, Result};
 
 /// A backup copies in reverse order of names: this file after the headers and before the outliers.
 const WINDOWS_PATH: &str = "blocks/archived-windows";
 
-pub(in crate::block_store) struct ArchiveFiles {
-    pub(super) windows: SlotFile,
-    pub(super) outliers: SlotFile,
+pub(super) struct ArchiveFiles {
+    pub windows: SlotFile,
+    pub outliers: SlotFile,
     /// The history nodes above the level of a window whose last leaf is in a pruned window.
-    pub history: SlotFile,
+    history: SlotFile,
     /// By [`super::IndexKind`].
-    pub(super) index_files: [SlotFile; 2],
+    pub index_files: [SlotFile; 2],
 }
 
 fn open_slot_file<T: Default + Encode>(
@@ -63,17 +63,37 @@ impl ArchiveFiles {
             ],
         }))
     }
+
+    pub fn load_pruned_windows(&self) -> Result<ArchiveState> {
+        let mut state = ArchiveState::default();
+        self.windows.visit_slots(|index, window: PrunedWindow| {
+            let start = index * IndexWindow::BLOCK_COUNT;
+            state.pruned_headers.insert(get_window_heights(start));
+            state.outlier_count = state.outlier_count.max(window.outlier_indexes().end);
+        })?;
+        Ok(state)
+    }
 }
 
-impl BlockStore {
-    pub(super) fn get_archive_files(&self) -> &ArchiveFiles {
-        let files = self.0.archive_files.as_ref();
+impl Archive {
+    /// Whether the store has, or once had, an archive.
+    pub fn has_files(&self) -> bool {
+        self.files.is_some()
+    }
+
+    /// Returns [`ArchiveFiles::history`].
+    pub fn get_history_file(&self) -> Option<&SlotFile> {
+        self.files.as_ref().map(|files| &files.history)
+    }
+
+    pub(super) fn get_files(&self) -> &ArchiveFiles {
+        let files = self.files.as_ref();
         files.expect("only a store with has_archive moves data to an archive")
     }
 
     /// Durably erases every slot that depends on a block from `height` on.
-    pub(in crate::block_store) fn erase_archive_slots_from(&self, height: u64) -> Result<()> {
-        let Some(files) = &self.0.archive_files else {
+    pub fn erase_slots_from(&self, height: u64) -> Result<()> {
+        let Some(files) = &self.files else {
             return Ok(());
         };
         let window_index = height / IndexWindow::BLOCK_COUNT;
@@ -86,38 +106,22 @@ impl BlockStore {
         files.windows.erase_slots_from(window_index)
     }
 
-    /// The first step of opening the archive's state, which reads of the history need.
-    pub(in crate::block_store) fn load_pruned_windows(&self) -> Result<()> {
-        if let Some(files) = &self.0.archive_files {
-            let mut archive = ArchiveState::default();
-            files.windows.visit_slots(|index, window: PrunedWindow| {
-                let start = index * IndexWindow::BLOCK_COUNT;
-                archive
-                    .pruned_headers
-                    .insert(super::get_window_heights(start));
-                archive.outlier_count = archive.outlier_count.max(window.outlier_indexes().end);
-            })?;
-            self.0.state.lock().archive = archive;
-        }
-        Ok(())
-    }
-
-    /// The second step. `chain` can be older than the pruned windows, after damage or in a backup.
-    pub(in crate::block_store) fn load_archive_state(&self, chain: &mut ChainState) -> Result<()> {
-        let mut archive = std::mem::take(&mut self.0.state.lock().archive);
-        let tip_window = super::get_window_heights(chain.tip.height.0);
-        archive.pruned_headers.remove(tip_window.start..u64::MAX);
-        for heights in archive.pruned_headers.iter() {
+    /// Completes [`Self::open`]. `chain` can be older than the pruned windows, after damage or in a backup.
+    pub fn load_catalogs(&self, chain: &mut ChainState) -> Result<()> {
+        let mut state = std::mem::take(&mut *self.lock_state());
+        let tip_window = get_window_heights(chain.tip.height.0);
+        state.pruned_headers.remove(tip_window.start..u64::MAX);
+        for heights in state.pruned_headers.iter() {
             chain.record_pruned_headers(heights.clone());
         }
-        if self.has_archive() {
-            archive.load_catalogs(&self.0.directory)?;
-            let files = &self.get_archive_files().index_files;
-            for (file, indexes) in files.iter().zip(&mut archive.index_files) {
+        if self.is_enabled {
+            state.load_catalogs(&self.directory)?;
+            let files = &self.get_files().index_files;
+            for (file, indexes) in files.iter().zip(&mut state.index_files) {
                 file.visit_slots(|index, _: FileCatalog| indexes.insert(index..index + 1))?;
             }
         }
-        self.0.state.lock().archive = archive;
+        *self.lock_state() = state;
         Ok(())
     }
 }

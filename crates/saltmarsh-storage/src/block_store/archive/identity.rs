@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use rangemap::RangeSet;
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Digest, Height, impl_struct_codec};
 
-use super::ObjectStore;
 use super::incarnation::check_listed_histories;
+use super::{Archive, ObjectStore};
 use crate::envelope::Tag;
-use crate::{BlockStore, IndexWindow, Result, StorageError};
+use crate::{IndexWindow, Result, StorageError};
 
 /// Backups omit it, because another validator may restore them.
 const PATH: &str = "archive-identity";
@@ -39,10 +40,10 @@ impl_struct_codec!(Identity {
 });
 
 impl Identity {
-    /// Fails unless `objects` currently is this archive, and that of the chain of `store`.
-    pub fn check_archive(&self, store: &BlockStore, objects: &dyn ObjectStore) -> Result<()> {
+    /// Fails unless `objects` currently is this archive, and that of the chain of `archive`.
+    pub fn check_archive(&self, archive: &Archive, objects: &dyn ObjectStore) -> Result<()> {
         let name = self.archive_id.to_string();
-        match store.list_identity_objects(objects)?.contains_key(&name) {
+        match archive.list_identity_objects(objects)?.contains_key(&name) {
             true => Ok(()),
             false => Err(build_error()),
         }
@@ -57,12 +58,11 @@ fn build_error() -> StorageError {
     StorageError::archive(DIRECTORY, reason)
 }
 
-impl BlockStore {
-    /// Keeps this store from pruning against a location that it finds empty. Call it if the data directory
-    /// replaces a lost one, whose identity of the archive is unknown.
-    pub fn require_existing_archive(&self) -> Result<()> {
-        let file_system = &self.0.directory.file_system;
-        if self.has_archive() && file_system.open_file(REQUIREMENT_PATH)?.is_none() {
+impl Archive {
+    /// See [`crate::BlockStore::require_existing_archive`].
+    pub(super) fn require_existing_identity(&self) -> Result<()> {
+        let file_system = &self.directory.file_system;
+        if self.is_enabled && file_system.open_file(REQUIREMENT_PATH)?.is_none() {
             file_system.replace_file(REQUIREMENT_PATH, &[])?;
         }
         Ok(())
@@ -71,20 +71,25 @@ impl BlockStore {
     /// Fails if the archive names a restart that this store does not.
     fn list_identity_objects(&self, objects: &dyn ObjectStore) -> Result<BTreeMap<String, u64>> {
         let listing = objects.list_directory(DIRECTORY)?;
-        check_listed_histories(&listing, &self.0.restart_history)?;
+        check_listed_histories(&listing, &self.restart_history)?;
         Ok(listing)
     }
 
     /// Returns the identity of `objects` if it is, or may become, this store's archive.
-    pub(super) fn identify_archive(&self, objects: &dyn ObjectStore) -> Result<Identity> {
-        let directory = &self.0.directory;
+    /// `list_only_archived_heights` returns the archived heights whose payloads are pruned.
+    pub(super) fn identify(
+        &self,
+        objects: &dyn ObjectStore,
+        list_only_archived_heights: impl FnOnce() -> RangeSet<u64>,
+    ) -> Result<Identity> {
+        let directory = &self.directory;
         let location_digest = hash_bytes(objects.get_location().as_bytes());
         let requirement = directory.file_system.read_file(REQUIREMENT_PATH)?;
         let names = self.list_identity_objects(objects)?;
         let listed_ids: Vec<Digest> = names.keys().filter_map(|name| name.parse().ok()).collect();
         let is_accepted = names.contains_key(ACCEPTED_NAME);
         let mut is_provisional = !is_accepted && names.contains_key(PROVISIONAL_NAME);
-        let has_prune_policy = self.0.config.has_prune_policy;
+        let has_prune_policy = self.has_prune_policy;
         if has_prune_policy && is_provisional {
             return Err(build_error());
         }
@@ -104,11 +109,16 @@ impl BlockStore {
                 false
             }
             _ if !listed_ids.is_empty() => true,
-            None if requirement.is_some() && self.list_archived_windows(objects)?.is_empty() => {
+            None if requirement.is_some() && self.list_windows(objects)?.is_empty() => {
                 is_provisional = !is_accepted;
                 !has_prune_policy
             }
-            _ => self.has_first_window(objects, stored.is_some())?,
+            // A new location need not have the blocks that are still local.
+            Some(_) => self.has_first_window(objects, &list_only_archived_heights())?,
+            None => {
+                let heights = self.lock_state().heights.clone();
+                self.has_first_window(objects, &heights)?
+            }
         };
         if !may_adopt && !is_accepted {
             return Err(build_error());
@@ -136,20 +146,12 @@ impl BlockStore {
         Ok(identity)
     }
 
-    /// Whether `objects` has the first window that this store has archived, if there is one. A new
-    /// location need not have the blocks that are still local.
-    fn has_first_window(&self, objects: &dyn ObjectStore, is_new_location: bool) -> Result<bool> {
-        let heights = {
-            let state = self.0.state.lock();
-            match is_new_location {
-                true => &state.archive.heights & &state.chain.pruned_payloads,
-                false => state.archive.heights.clone(),
-            }
-        };
+    /// Whether `objects` has the first window of `heights`, if there is one.
+    fn has_first_window(&self, objects: &dyn ObjectStore, heights: &RangeSet<u64>) -> Result<bool> {
         let Some(range) = heights.first() else {
             return Ok(true);
         };
         let window = IndexWindow::from_height(Height(range.start));
-        Ok(self.list_archived_windows(objects)?.contains(&window))
+        Ok(self.list_windows(objects)?.contains(&window))
     }
 }

@@ -11,9 +11,9 @@ use saltmarsh_crypto::merkle::{MerkleTree, hash_leaf, verify_path};
 use saltmarsh_types::{Digest, Encode, impl_struct_codec};
 
 use super::window::get_directory;
-use super::{ArchiveReader, get_window_heights};
+use super::{Archive, ArchiveReader, get_window_heights};
 use crate::block_store::commit::get_unit_range;
-use crate::{BlockStore, File, Result, StorageError};
+use crate::{File, Result, StorageError};
 
 const PAGE_BYTES: usize = 64 << 10;
 const PAGES_PER_OBJECT: usize = 128;
@@ -74,8 +74,8 @@ impl FileCatalog {
 }
 
 struct ArchivedFile {
-    store: BlockStore,
-    archive: Arc<ArchiveReader>,
+    archive: Arc<Archive>,
+    reader: Arc<ArchiveReader>,
     id: IndexFileId,
     catalog: FileCatalog,
 }
@@ -102,7 +102,7 @@ impl File for ArchivedFile {
                 .get_object_name(self.id.first_height, page_index);
             let mut is_authentic = true;
             let page = self
-                .archive
+                .reader
                 .read_range(&name, offsets.clone(), offsets.end, |record| {
                     let page = self.catalog.authenticate_page(page_index, record);
                     is_authentic = page.is_some();
@@ -113,11 +113,11 @@ impl File for ArchivedFile {
                 return Ok(Vec::new());
             }
             if page.is_err() {
-                let archive = &mut self.store.0.state.lock().archive;
-                archive
+                let mut state = self.archive.lock_state();
+                state
                     .unreadable_heights
                     .insert(get_window_heights(self.id.first_height));
-                archive
+                state
                     .unreadable_index_objects
                     .insert(name, (self.id.clone(), offsets.end));
             }
@@ -141,20 +141,21 @@ impl File for ArchivedFile {
     }
 }
 
-impl BlockStore {
-    /// Opens the local index file `id`, or else its archived copy.
-    pub(in crate::block_store) fn open_index_file(
-        &self,
+impl Archive {
+    /// Opens the local index file `id`, or else its archived copy if there is a `reader`.
+    pub(super) fn open_index_file(
+        self: &Arc<Self>,
         id: &IndexFileId,
+        reader: Option<&Arc<ArchiveReader>>,
     ) -> Result<Option<Box<dyn File>>> {
-        let file = self.0.directory.file_system.open_file(&id.path)?;
-        let (None, Some(archive), Some(slot_index)) = (&file, &self.1, self.find_slot(id)) else {
+        let file = self.directory.file_system.open_file(&id.path)?;
+        let (None, Some(reader), Some(slot_index)) = (&file, reader, self.find_slot(id)) else {
             return Ok(file);
         };
-        match self.get_archive_files().index_files[id.kind as usize].read_slot(slot_index)? {
+        match self.get_files().index_files[id.kind as usize].read_slot(slot_index)? {
             Some(catalog) => Ok(Some(Box::new(ArchivedFile {
-                archive: archive.clone(),
-                store: self.clone(),
+                archive: self.clone(),
+                reader: reader.clone(),
                 id: id.clone(),
                 catalog,
             }))),
@@ -164,24 +165,24 @@ impl BlockStore {
 
     /// Returns the slot index of `id` if it is archived.
     fn find_slot(&self, id: &IndexFileId) -> Option<u64> {
-        let indexes = &self.0.state.lock().archive.index_files[id.kind as usize];
+        let indexes = &self.lock_state().index_files[id.kind as usize];
         id.slot_index.filter(|index| indexes.contains(index))
     }
 
     /// Returns the [`IndexFileId::slot_index`] of each archived file of `kind`.
-    pub(in crate::block_store) fn list_archived_files(&self, kind: IndexKind) -> RangeSet<u64> {
-        self.0.state.lock().archive.index_files[kind as usize].clone()
+    pub fn list_index_files(&self, kind: IndexKind) -> RangeSet<u64> {
+        self.lock_state().index_files[kind as usize].clone()
     }
 
     /// Removes the index file `id` and the catalog of its archived copy, so that it is rebuilt.
-    pub(in crate::block_store) fn remove_index_file(&self, id: &IndexFileId) -> Result<()> {
-        let file_system = &self.0.directory.file_system;
+    pub fn remove_index_file(&self, id: &IndexFileId) -> Result<()> {
+        let file_system = &self.directory.file_system;
         if file_system.is_read_only() {
             return Ok(());
         }
         if let Some(slot_index) = self.find_slot(id) {
-            self.get_archive_files().index_files[id.kind as usize].erase_slot(slot_index)?;
-            let indexes = &mut self.0.state.lock().archive.index_files[id.kind as usize];
+            self.get_files().index_files[id.kind as usize].erase_slot(slot_index)?;
+            let indexes = &mut self.lock_state().index_files[id.kind as usize];
             indexes.remove(get_unit_range(slot_index));
         }
         file_system.remove_file(&id.path)
@@ -194,7 +195,7 @@ impl BlockStore {
         id: &IndexFileId,
         mut store_object: impl FnMut(&str, Vec<u8>) -> Result<()>,
     ) -> Result<()> {
-        let file_system = &self.0.directory.file_system;
+        let file_system = &self.directory.file_system;
         let (Some(file), Some(slot_index)) = (file_system.open_file(&id.path)?, id.slot_index)
         else {
             return Ok(());
@@ -222,11 +223,11 @@ impl BlockStore {
                 contents,
             )?;
         }
-        let slots = &self.get_archive_files().index_files[id.kind as usize];
+        let slots = &self.get_files().index_files[id.kind as usize];
         slots.write_slots(&BTreeMap::from([(slot_index, catalog)]))?;
         slots.sync()?;
         let slot_indexes = get_unit_range(slot_index);
-        self.0.state.lock().archive.index_files[id.kind as usize].insert(slot_indexes);
+        self.lock_state().index_files[id.kind as usize].insert(slot_indexes);
         file_system.remove_file(&id.path)
     }
 }

@@ -24,20 +24,22 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use rangemap::RangeSet;
-use saltmarsh_types::Height;
+use saltmarsh_types::{Height, RestartHistory};
 
 pub(crate) use self::catalog::CATALOG_DIRECTORY;
-pub(super) use self::files::ArchiveFiles;
+use self::files::ArchiveFiles;
 pub use self::incarnation::{INCARNATION_PREFIX, list_archived_windows, read_archived_history};
 pub(super) use self::index_file::{IndexFileId, IndexKind};
 pub(super) use self::read::ArchiveReader;
 pub use self::snapshot::{ArchivedSnapshot, SnapshotUploader};
 pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, ObjectFault};
 pub use self::write::ArchiveWriter;
-use super::BlockStore;
 use super::commit::subtract_ranges;
-use crate::{IndexWindow, Result};
+use super::{BlockStore, BlockStoreConfig, State};
+use crate::envelope::DataDirectory;
+use crate::{File, IndexWindow, Result};
 
 /// A directory or bucket with one network's objects. Names are relative and separated by `/`.
 ///
@@ -144,6 +146,56 @@ fn get_first_absent(heights: &RangeSet<u64>) -> u64 {
     heights.get(&0).map_or(0, |range| range.end)
 }
 
+/// A store's local record of its archive: the identity, the catalogs, the slots of pruned windows
+/// and of index files, and the known damage. It has no access to the chain. The operations that
+/// change both are methods of [`BlockStore`].
+pub(super) struct Archive {
+    directory: DataDirectory,
+    restart_history: Arc<RestartHistory>,
+    /// [`BlockStoreConfig::has_archive`].
+    is_enabled: bool,
+    has_prune_policy: bool,
+    /// `None` if the store has never had an archive.
+    files: Option<ArchiveFiles>,
+    state: Mutex<ArchiveState>,
+}
+
+impl Archive {
+    /// Loads the pruned windows, which reads of the history need. [`Self::load_catalogs`] loads the rest.
+    pub fn open(
+        directory: &DataDirectory,
+        restart_history: Arc<RestartHistory>,
+        config: &BlockStoreConfig,
+    ) -> Result<Self> {
+        let files = ArchiveFiles::open(directory, config.has_archive)?;
+        let state = files.as_ref().map(ArchiveFiles::load_pruned_windows);
+        Ok(Self {
+            directory: directory.clone(),
+            restart_history,
+            is_enabled: config.has_archive,
+            has_prune_policy: config.has_prune_policy,
+            state: Mutex::new(state.transpose()?.unwrap_or_default()),
+            files,
+        })
+    }
+
+    /// Use [`BlockStore::lock_states`] to access the chain too.
+    pub fn lock_state(&self) -> MutexGuard<'_, ArchiveState> {
+        self.state.lock()
+    }
+
+    /// Returns the windows that have a directory in `objects`.
+    pub fn list_windows(&self, objects: &dyn ObjectStore) -> Result<Vec<IndexWindow>> {
+        list_archived_windows(objects, &self.restart_history)
+    }
+
+    /// Makes the [`ArchiveWriter`] look for another copy of the window that contains `height`.
+    fn record_failed_read(&self, height: u64) {
+        let heights = get_window_heights(height);
+        self.lock_state().unreadable_heights.insert(heights);
+    }
+}
+
 impl BlockStore {
     /// Returns a handle to this store that reads pruned headers, blocks and index files from `objects`.
     pub fn with_archive(&self, objects: Arc<dyn ObjectStore>) -> Self {
@@ -151,29 +203,43 @@ impl BlockStore {
         Self(self.0.clone(), Some(Arc::new(reader)))
     }
 
-    pub(super) fn list_archived_windows(
-        &self,
-        objects: &dyn ObjectStore,
-    ) -> Result<Vec<IndexWindow>> {
-        list_archived_windows(objects, &self.0.restart_history)
+    /// Locks the states of the chain and of the archive, in the lock order.
+    pub(super) fn lock_states(&self) -> (MutexGuard<'_, State>, MutexGuard<'_, ArchiveState>) {
+        (self.0.state.lock(), self.0.archive.lock_state())
     }
 
-    /// Whether [`super::BlockStoreConfig::has_archive`] is set.
+    /// Whether [`BlockStoreConfig::has_archive`] is set.
     pub fn has_archive(&self) -> bool {
-        self.0.config.has_archive
+        self.0.archive.is_enabled
+    }
+
+    /// Keeps this store from pruning against a location that it finds empty. Call it if the data directory
+    /// replaces a lost one, whose identity of the archive is unknown.
+    pub fn require_existing_archive(&self) -> Result<()> {
+        self.0.archive.require_existing_identity()
+    }
+
+    /// Opens the local index file `id`, or else its archived copy.
+    pub(super) fn open_index_file(&self, id: &IndexFileId) -> Result<Option<Box<dyn File>>> {
+        self.0.archive.open_index_file(id, self.1.as_ref())
     }
 
     /// Whether the block at `height` is pruned and in the archive.
     pub fn is_only_archived(&self, height: Height) -> bool {
-        let state = self.0.state.lock();
-        state.archive.heights.contains(&height.0) && state.chain.pruned_payloads.contains(&height.0)
+        let (state, archive) = self.lock_states();
+        archive.heights.contains(&height.0) && state.chain.pruned_payloads.contains(&height.0)
+    }
+
+    /// Returns the heights for which [`Self::is_only_archived`] holds.
+    fn list_only_archived_heights(&self) -> RangeSet<u64> {
+        let (state, archive) = self.lock_states();
+        &archive.heights & &state.chain.pruned_payloads
     }
 
     /// Returns the first range, from `min_height` on, whose archived copy is known to be missing or damaged.
     pub fn find_lost_heights(&self, min_height: Height) -> Option<Range<Height>> {
-        let state = self.0.state.lock();
-        let range = state
-            .archive
+        let archive = self.0.archive.lock_state();
+        let range = archive
             .lost_heights
             .overlapping(min_height.0..u64::MAX)
             .next();
@@ -182,15 +248,15 @@ impl BlockStore {
 
     /// Returns the number of blocks whose archived copy is known to be missing or damaged.
     pub fn count_lost_blocks(&self) -> u64 {
-        let state = self.0.state.lock();
-        let ranges = state.archive.lost_heights.iter();
+        let archive = self.0.archive.lock_state();
+        let ranges = archive.lost_heights.iter();
         ranges.map(|range| range.end - range.start).sum()
     }
 
     /// Returns the lowest height whose block is neither in the archive nor pruned.
     pub fn get_archive_height(&self) -> Height {
-        let state = self.0.state.lock();
-        let heights = &state.archive.heights | &state.chain.pruned_payloads;
+        let (state, archive) = self.lock_states();
+        let heights = &archive.heights | &state.chain.pruned_payloads;
         Height(get_first_absent(&heights))
     }
 }

@@ -9,23 +9,24 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use saltmarsh_types::{Digest, Height, impl_struct_codec};
 
 use super::catalog::{Catalog, CatalogSummary, Outlier, get_catalog_path};
 use super::metadata::Metadata;
-use super::{ArchiveFiles, ObjectStore, get_window_heights};
-use crate::block_store::State;
+use super::{Archive, ArchiveState, ObjectStore, get_window_heights};
+use crate::block_store::commit::ChainState;
 use crate::block_store::history::{WINDOW_LEVEL, get_slot_index};
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
 use crate::{BlockStore, IndexWindow, Lookup, Result, StorageError};
 
-/// The value in [`ArchiveFiles::windows`].
+/// The value in [`super::ArchiveFiles::windows`].
 #[derive(Default)]
 pub(in crate::block_store) struct PrunedWindow {
     pub summary: CatalogSummary,
     /// The root of the history's subtree over this window.
     pub history_root: Digest,
-    /// The index of the catalog's first outlier in [`ArchiveFiles::outliers`].
+    /// The index of the catalog's first outlier in [`super::ArchiveFiles::outliers`].
     first_outlier_index: u64,
     outlier_count: u32,
 }
@@ -43,12 +44,71 @@ impl PrunedWindow {
     }
 }
 
-impl State {
-    fn record_pruned_window(&mut self, heights: Range<u64>) {
-        self.chain.record_pruned_headers(heights.clone());
-        self.archive.catalogs.remove(&heights.start);
-        self.archive.heights.insert(heights.clone());
-        self.archive.pruned_headers.insert(heights);
+impl ArchiveState {
+    fn record_pruned_window(&mut self, chain: &mut ChainState, heights: Range<u64>) {
+        chain.record_pruned_headers(heights.clone());
+        self.catalogs.remove(&heights.start);
+        self.heights.insert(heights.clone());
+        self.pruned_headers.insert(heights);
+    }
+}
+
+impl Archive {
+    /// Returns the heights of the pruned windows.
+    pub fn list_pruned_headers(&self) -> RangeSet<u64> {
+        self.lock_state().pruned_headers.clone()
+    }
+
+    /// Returns the slot of the window that contains `height`, if it is intact.
+    fn read_window_slot(&self, height: u64) -> Result<Option<PrunedWindow>> {
+        let windows = &self.get_files().windows;
+        windows.read_slot(height / IndexWindow::BLOCK_COUNT)
+    }
+
+    /// Returns the catalog of `window`, which is at `heights`, if the slots of its outliers are intact.
+    fn read_window_catalog(
+        &self,
+        heights: Range<u64>,
+        window: PrunedWindow,
+    ) -> Result<Option<Catalog>> {
+        let slots = self
+            .get_files()
+            .outliers
+            .read_slots(window.outlier_indexes())?;
+        let outliers: Option<_> = slots
+            .into_iter()
+            .map(|slot| slot.filter(|outlier: &Outlier| heights.contains(&outlier.height)))
+            .collect();
+        Ok(outliers.map(|outliers| Catalog {
+            heights,
+            summary: window.summary,
+            outliers,
+        }))
+    }
+
+    /// Durably writes the outliers of `catalog`, and returns the value for the slot of its window.
+    fn write_outliers(&self, catalog: Catalog, history_root: Digest) -> Result<PrunedWindow> {
+        let window = PrunedWindow {
+            summary: catalog.summary,
+            history_root,
+            first_outlier_index: self.lock_state().outlier_count,
+            outlier_count: catalog.outliers.len() as u32,
+        };
+        let (file, indexes) = (&self.get_files().outliers, window.outlier_indexes());
+        self.lock_state().outlier_count = indexes.end;
+        file.write_slots(&indexes.zip(catalog.outliers).collect())?;
+        file.sync()?;
+        Ok(window)
+    }
+
+    fn write_window_slot(&self, index: u64, window: PrunedWindow) -> Result<()> {
+        let windows = &self.get_files().windows;
+        windows.write_slots(&BTreeMap::from([(index, window)]))?;
+        windows.sync()
+    }
+
+    pub(super) fn erase_window_slot(&self, index: u64) -> Result<()> {
+        self.get_files().windows.erase_slot(index)
     }
 }
 
@@ -60,8 +120,8 @@ impl BlockStore {
 
     /// Returns the lowest height from `height` on whose header is not pruned.
     pub fn skip_pruned_headers(&self, height: Height) -> Height {
-        let state = self.0.state.lock();
-        let heights = state.archive.pruned_headers.get(&height.0);
+        let archive = self.0.archive.lock_state();
+        let heights = archive.pruned_headers.get(&height.0);
         heights.map_or(height, |heights| Height(heights.end))
     }
 
@@ -70,25 +130,17 @@ impl BlockStore {
         &self,
         height: u64,
     ) -> ReadResult<PrunedWindow> {
-        let windows = &self.get_archive_files().windows;
-        let window = windows.read_slot(height / IndexWindow::BLOCK_COUNT)?;
+        let window = self.0.archive.read_window_slot(height)?;
         window.ok_or_else(|| self.record_corrupt_window(height))
     }
 
     pub(super) fn read_pruned_catalog(&self, height: u64) -> ReadResult<Catalog> {
         let window = self.read_pruned_window(height)?;
-        let indexes = window.outlier_indexes();
-        let outliers = self.get_archive_files().outliers.read_slots(indexes)?;
-        let heights = get_window_heights(height);
-        let outliers = outliers
-            .into_iter()
-            .map(|slot| slot.filter(|outlier: &Outlier| heights.contains(&outlier.height)))
-            .collect::<Option<_>>();
-        Ok(Catalog {
-            heights,
-            summary: window.summary,
-            outliers: outliers.ok_or_else(|| self.record_corrupt_window(height))?,
-        })
+        let catalog = self
+            .0
+            .archive
+            .read_window_catalog(get_window_heights(height), window)?;
+        catalog.ok_or_else(|| self.record_corrupt_window(height))
     }
 
     /// Makes the window that contains `height` pruned again if its slots are readable and none of
@@ -96,7 +148,7 @@ impl BlockStore {
     pub(in crate::block_store) fn recheck_pruned_window(&self, height: u64) -> Result<bool> {
         let heights = get_window_heights(height);
         let is_eligible = || {
-            let has_catalog = self.0.state.lock().archive.heights.overlaps(&heights);
+            let has_catalog = self.0.archive.lock_state().heights.overlaps(&heights);
             self.has_archive() && !has_catalog && self.are_payloads_pruned(heights.clone())
         };
         if !is_eligible() {
@@ -115,21 +167,20 @@ impl BlockStore {
         {
             return Ok(false);
         }
-        let state = &mut *self.0.state.lock();
-        let outlier_count = &mut state.archive.outlier_count;
-        *outlier_count = window.outlier_indexes().end.max(*outlier_count);
-        state.record_pruned_window(heights);
+        let (mut state, mut archive) = self.lock_states();
+        archive.outlier_count = window.outlier_indexes().end.max(archive.outlier_count);
+        archive.record_pruned_window(&mut state.chain, heights);
         Ok(true)
     }
 
     /// Makes the headers of the pruned window that contains `height` missing.
     fn record_corrupt_window(&self, height: u64) -> ReadError {
-        let state = &mut *self.0.state.lock();
-        if state.archive.pruned_headers.contains(&height) {
+        let (mut state, mut archive) = self.lock_states();
+        if archive.pruned_headers.contains(&height) {
             let Range { start, end } = get_window_heights(height);
-            state.archive.pruned_headers.remove(start..end);
-            state.archive.heights.remove(start..end);
-            state.archive.lost_heights.remove(start..end);
+            archive.pruned_headers.remove(start..end);
+            archive.heights.remove(start..end);
+            archive.lost_heights.remove(start..end);
             state.chain.missing_headers.insert(start.max(1)..end);
             state.chain.corrupt_heights.insert(start.max(1)..end);
         }
@@ -152,8 +203,13 @@ impl BlockStore {
             }
             self.flush_layers(writer)?;
             self.remove_checkpoint_finalizations(checkpoint_heights)?;
-            self.write_pruned_window(catalog, metadata)?;
-            self.0.state.lock().record_pruned_window(heights.clone());
+            let index = heights.start / IndexWindow::BLOCK_COUNT;
+            let history_root = metadata.get_subtree_root(WINDOW_LEVEL, index);
+            let window = self.0.archive.write_outliers(catalog, history_root)?;
+            self.retain_history_nodes(index)?;
+            self.0.archive.write_window_slot(index, window)?;
+            let (mut state, mut archive) = self.lock_states();
+            archive.record_pruned_window(&mut state.chain, heights.clone());
             Ok(())
         })?;
         match self.free_pruned_window(heights) {
@@ -165,32 +221,12 @@ impl BlockStore {
         }
     }
 
-    fn write_pruned_window(&self, catalog: Catalog, metadata: &Metadata) -> Result<()> {
-        let ArchiveFiles {
-            windows, outliers, ..
-        } = self.get_archive_files();
-        let index = catalog.heights.start / IndexWindow::BLOCK_COUNT;
-        let window = PrunedWindow {
-            summary: catalog.summary,
-            history_root: metadata.get_subtree_root(WINDOW_LEVEL, index),
-            first_outlier_index: self.0.state.lock().archive.outlier_count,
-            outlier_count: catalog.outliers.len() as u32,
-        };
-        let indexes = window.outlier_indexes();
-        self.0.state.lock().archive.outlier_count = indexes.end;
-        outliers.write_slots(&indexes.zip(catalog.outliers).collect())?;
-        outliers.sync()?;
-        self.retain_history_nodes(index)?;
-        windows.write_slots(&BTreeMap::from([(index, window)]))?;
-        windows.sync()
-    }
-
     /// Frees the disk space of the window at `heights`, if it is pruned. The holes also cover the
     /// adjacent pruned windows, which frees shared pages and completes interrupted calls.
     fn free_pruned_window(&self, heights: Range<u64>) -> Result<()> {
         let shared = &*self.0;
         let _writer = shared.writer.lock();
-        let pruned_headers = shared.state.lock().archive.pruned_headers.clone();
+        let pruned_headers = shared.archive.list_pruned_headers();
         let Some(&Range { start, end }) = pruned_headers.get(&heights.start) else {
             return Ok(());
         };
@@ -210,7 +246,7 @@ impl BlockStore {
         archive: Option<&Arc<dyn ObjectStore>>,
         add_file: &mut impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
-        let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
+        let pruned_headers = self.0.archive.list_pruned_headers();
         let ranges = pruned_headers.into_iter();
         let mut reader = archive.map(|objects| self.with_archive(objects.clone()));
         for start in ranges.flat_map(|range| range.step_by(IndexWindow::BLOCK_COUNT as usize)) {
@@ -238,10 +274,11 @@ impl BlockStore {
                     }
                     headers.push(header);
                 }
-                let windows = &self.get_archive_files().windows;
-                windows.erase_slot(start / IndexWindow::BLOCK_COUNT)?;
+                self.0
+                    .archive
+                    .erase_window_slot(start / IndexWindow::BLOCK_COUNT)?;
                 self.record_corrupt_window(start);
-                self.write_catalog(&catalog)?;
+                self.0.archive.write_catalog(&catalog)?;
                 for path in previous.list_checkpoint_paths(heights.clone())? {
                     add_file(&path)?;
                 }

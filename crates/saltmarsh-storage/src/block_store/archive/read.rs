@@ -163,7 +163,7 @@ impl BlockStore {
     /// Returns the metadata that covers `height` after at most one request.
     pub(in crate::block_store) fn read_metadata(&self, height: u64) -> ReadResult<Arc<Metadata>> {
         let archive = self.get_archive_reader()?;
-        let heights = self.0.state.lock().archive.find_catalog(height);
+        let heights = self.0.archive.lock_state().find_catalog(height);
         match archive.get_cached_metadata(&heights.unwrap_or(get_window_heights(height))) {
             Some(metadata) => Ok(metadata),
             None => self.report_failure(height, archive.read_metadata(&self.read_catalog(height)?)),
@@ -173,10 +173,7 @@ impl BlockStore {
     /// Makes the [`super::ArchiveWriter`] look for another copy if `result`, a read of `height`, is an error.
     fn report_failure<T>(&self, height: u64, result: Result<T>) -> ReadResult<T> {
         if result.is_err() {
-            let archive = &mut self.0.state.lock().archive;
-            archive
-                .unreadable_heights
-                .insert(get_window_heights(height));
+            self.0.archive.record_failed_read(height);
         }
         Ok(result?)
     }

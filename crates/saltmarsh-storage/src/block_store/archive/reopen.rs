@@ -7,11 +7,27 @@ use std::sync::Arc;
 
 use saltmarsh_types::{ExecutedBlock, Height};
 
-use super::get_window_heights;
+use super::catalog::Catalog;
+use super::{Archive, get_window_heights};
 use crate::block_store::commit::clip_ranges;
 use crate::block_store::history::{WINDOW_LEVEL, get_slot_index};
 use crate::block_store::lookup::convert_to_lookup;
 use crate::{BlockStore, IndexWindow, Lookup, Result};
+
+impl Archive {
+    /// Writes the file of `catalog`, which is that of a pruned window. Its lost blocks stay lost.
+    fn restore_catalog_file(&self, catalog: &Catalog) -> Result<()> {
+        let lost_heights = clip_ranges(&self.lock_state().lost_heights, &catalog.heights);
+        self.write_catalog(catalog)?;
+        self.lock_state().lost_heights.extend(lost_heights);
+        Ok(())
+    }
+
+    /// Completes [`BlockStore::reopen_windows`] after a flush. A crash before that leaves the windows pruned.
+    pub fn erase_window_slots(&self, indexes: Vec<u64>) -> Result<()> {
+        (indexes.into_iter()).try_for_each(|index| self.erase_window_slot(index))
+    }
+}
 
 impl BlockStore {
     /// Makes the headers missing of each pruned window that lacks one of `blocks`, and
@@ -41,34 +57,19 @@ impl BlockStore {
                 && let Lookup::Available(catalog) = convert_to_lookup(self.read_catalog(height))?
             {
                 // The intact archived blocks stay readable.
-                let lost_heights = self.0.state.lock().archive.lost_heights.clone();
-                self.write_catalog(&catalog)?;
-                self.0
-                    .state
-                    .lock()
-                    .archive
-                    .lost_heights
-                    .extend(clip_ranges(&lost_heights, &catalog.heights));
+                self.0.archive.restore_catalog_file(&catalog)?;
             }
             let index = height / IndexWindow::BLOCK_COUNT;
             let slot_index = get_slot_index(WINDOW_LEVEL, index);
             self.0
                 .history
                 .write_slots(&BTreeMap::from([(slot_index, window.history_root)]))?;
-            let (Range { start, end }, state) =
-                (get_window_heights(height), &mut *self.0.state.lock());
-            state.archive.pruned_headers.remove(start..end);
+            let Range { start, end } = get_window_heights(height);
+            let (mut state, mut archive) = self.lock_states();
+            archive.pruned_headers.remove(start..end);
             state.chain.missing_headers.insert(start.max(1)..end);
             indexes.push(index);
         }
         Ok(indexes)
-    }
-
-    /// Completes [`Self::reopen_windows`] after a flush. A crash before that leaves the windows pruned.
-    pub(in crate::block_store) fn erase_window_slots(&self, indexes: Vec<u64>) -> Result<()> {
-        for index in indexes {
-            self.get_archive_files().windows.erase_slot(index)?;
-        }
-        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use saltmarsh_types::{Epoch, Height, RestartHistory};
 use self::upload::Upload;
 use super::identity::Identity;
 use super::incarnation::store_history;
-use super::{IndexFileId, ObjectStore, get_window_heights};
+use super::{ArchiveState, IndexFileId, ObjectStore, get_window_heights};
 use crate::block_store::commit::{clip_ranges, contains_all, subtract_ranges};
 use crate::block_store::{BlockStore, State};
 use crate::{IndexWindow, Result};
@@ -95,34 +95,38 @@ fn list_windows(heights: &RangeSet<u64>) -> impl DoubleEndedIterator<Item = Rang
         .map(|index| get_window_heights(index * BLOCK_COUNT))
 }
 
-impl State {
+impl ArchiveState {
     /// Returns the heights of durable windows that have no catalog.
-    fn list_unarchived_heights(&self) -> RangeSet<u64> {
-        let sealed_heights = 0..get_window_heights(self.durable_tip.height.next().0).start;
-        self.archive.heights.gaps(&sealed_heights).collect()
+    fn list_unarchived_heights(&self, state: &State) -> RangeSet<u64> {
+        let sealed_heights = 0..get_window_heights(state.durable_tip.height.next().0).start;
+        self.heights.gaps(&sealed_heights).collect()
     }
 
     /// Returns the local heights that the archive lacks, unless more of their window is about to return.
-    fn list_uploadable_heights(&self) -> RangeSet<u64> {
-        let heights = &self.list_unarchived_heights() | &self.archive.lost_heights;
-        &subtract_ranges(&heights, &self.list_returning_windows())
-            & &self.chain.list_stored_payloads()
+    fn list_uploadable_heights(&self, state: &State) -> RangeSet<u64> {
+        let heights = &self.list_unarchived_heights(state) | &self.lost_heights;
+        &subtract_ranges(&heights, &self.list_returning_windows(state))
+            & &state.chain.list_stored_payloads()
     }
 
     /// Returns the windows with pruned payloads that the archive lacks, while such payloads return.
-    fn list_returning_windows(&self) -> RangeSet<u64> {
-        if !self.recheck.is_regaining_payloads() {
+    fn list_returning_windows(&self, state: &State) -> RangeSet<u64> {
+        if !state.recheck.is_regaining_payloads() {
             return RangeSet::new();
         }
-        let heights = &self.list_unarchived_heights() | &self.archive.lost_heights;
-        extend_to_windows(&(&heights & &self.chain.pruned_payloads))
+        let heights = &self.list_unarchived_heights(state) | &self.lost_heights;
+        extend_to_windows(&(&heights & &state.chain.pruned_payloads))
     }
 
     /// Returns the heights without a catalog whose payloads only the archive is to have.
-    fn list_recoverable_heights(&self, min_retained_height: Height) -> RangeSet<u64> {
+    fn list_recoverable_heights(
+        &self,
+        state: &State,
+        min_retained_height: Height,
+    ) -> RangeSet<u64> {
         let prunable_heights = 0..get_window_heights(min_retained_height.0).start;
-        let missing_heights = clip_ranges(&self.chain.missing_payloads, &prunable_heights);
-        &self.list_unarchived_heights() & &(&missing_heights | &self.chain.pruned_payloads)
+        let missing_heights = clip_ranges(&state.chain.missing_payloads, &prunable_heights);
+        &self.list_unarchived_heights(state) & &(&missing_heights | &state.chain.pruned_payloads)
     }
 }
 
@@ -199,18 +203,24 @@ impl ArchiveWriter {
     fn identify_archive(&mut self) -> Result<Identity> {
         let objects = &*self.objects;
         if let Some(identity) = self.identity
-            && identity.check_archive(&self.store, objects).is_ok()
+            && identity
+                .check_archive(&self.store.0.archive, objects)
+                .is_ok()
         {
             return Ok(identity);
         }
-        let identity = self.store.identify_archive(objects)?;
+        let store = &self.store;
+        let identity = store
+            .0
+            .archive
+            .identify(objects, || store.list_only_archived_heights())?;
         if self.identity == Some(identity) {
             return Ok(identity);
         }
         store_history(objects, &self.store.0.restart_history)?;
         let listed_heights = self.list_archived_heights()?;
         let transition_heights = self.store.list_pruned_transition_heights()?;
-        let archive = &mut self.store.0.state.lock().archive;
+        let archive = &mut *self.store.0.archive.lock_state();
         let absent_heights = subtract_ranges(&archive.pruned_headers, &listed_heights);
         self.repair_steps
             .extend(list_windows(&absent_heights).map(|heights| (heights.start, 0)));
@@ -223,7 +233,9 @@ impl ArchiveWriter {
     fn list_archived_heights(&self) -> Result<RangeSet<u64>> {
         let windows = self
             .store
-            .list_archived_windows(&*self.objects)?
+            .0
+            .archive
+            .list_windows(&*self.objects)?
             .into_iter();
         Ok(windows
             .map(|window| get_window_heights(window.heights().start.0))
@@ -232,8 +244,8 @@ impl ArchiveWriter {
 
     fn select_task(&self, min_retained_height: Height) -> Result<Option<Task>> {
         let index_files = self.store.list_pruned_index_files()?;
-        let state = &*self.store.0.state.lock();
-        let (chain, archive) = (&state.chain, &state.archive);
+        let (state, archive) = &self.store.lock_states();
+        let chain = &state.chain;
         let list_pending = |heights: &RangeSet<u64>, skipped_heights: &RangeSet<u64>| {
             let excluded_heights = skipped_heights | &self.failed_heights;
             list_windows(&subtract_ranges(heights, &excluded_heights))
@@ -244,18 +256,18 @@ impl ArchiveWriter {
             false => subtract_ranges(&heights, &extend_to_windows(missing_heights)),
         };
         let missing_heights = &chain.missing_headers | &chain.missing_payloads;
-        let local_heights = omit_awaited(state.list_uploadable_heights(), &missing_heights);
-        let absent_heights = state.list_recoverable_heights(min_retained_height);
+        let local_heights = omit_awaited(archive.list_uploadable_heights(state), &missing_heights);
+        let absent_heights = archive.list_recoverable_heights(state, min_retained_height);
         let absent_heights = omit_awaited(absent_heights, &chain.missing_headers);
         let damaged_heights = &archive.unreadable_heights | &archive.lost_heights;
         let mut index_files = index_files.into_iter();
         let mut tasks = [
-            self.select_heights_to_verify(state).map(Task::Verify),
+            self.select_heights_to_verify(archive).map(Task::Verify),
             (list_pending(&local_heights, &self.incomplete_heights).next()).map(Task::Upload),
             (index_files.find(|file| !self.failed_heights.contains(&file.first_height)))
                 .map(Task::MoveIndexFile),
             (self
-                .list_prunable_windows(state, min_retained_height)
+                .list_prunable_windows(state, archive, min_retained_height)
                 .next())
             .map(Task::PruneWindow),
             (list_pending(&absent_heights, &self.unrecoverable_heights).next_back())
@@ -279,8 +291,7 @@ impl ArchiveWriter {
     }
 
     /// Returns the heights of a segment for whose verification pruning waits.
-    fn select_heights_to_verify(&self, state: &State) -> Option<RangeSet<u64>> {
-        let archive = &state.archive;
+    fn select_heights_to_verify(&self, archive: &ArchiveState) -> Option<RangeSet<u64>> {
         let skipped_heights = &self.incomplete_heights | &self.failed_heights;
         let eligible_heights = subtract_ranges(&archive.heights, &skipped_heights);
         let is_pending = |heights: &&RangeSet<u64>| {
@@ -294,10 +305,11 @@ impl ArchiveWriter {
     fn list_prunable_windows(
         &self,
         state: &State,
+        archive: &ArchiveState,
         min_retained_height: Height,
     ) -> impl Iterator<Item = Range<u64>> {
         let end_height = min_retained_height.min(state.durable_tip.height).0;
-        let catalogs = state.archive.catalogs.iter();
+        let catalogs = archive.catalogs.iter();
         catalogs
             .map(|(&start, &end)| start..end)
             .take_while(move |heights| heights.end <= end_height)
@@ -306,8 +318,13 @@ impl ArchiveWriter {
                     && state.chain.are_payloads_pruned(heights.clone())
                     && !self.incomplete_heights.overlaps(heights)
                     && !self.failed_heights.overlaps(heights)
-                    && !state.archive.lost_heights.overlaps(heights)
+                    && !archive.lost_heights.overlaps(heights)
             })
+    }
+
+    fn list_recoverable_heights(&self, min_retained_height: Height) -> RangeSet<u64> {
+        let (state, archive) = &self.store.lock_states();
+        archive.list_recoverable_heights(state, min_retained_height)
     }
 
     fn start_upload(&self, identity: Identity, heights: &Range<u64>) -> Result<Upload> {
@@ -323,33 +340,25 @@ impl ArchiveWriter {
         match task {
             Task::Verify(heights) => self.verify_heights(identity, heights)?,
             Task::Upload(heights) => {
-                let absent_heights = self
-                    .store
-                    .0
-                    .state
-                    .lock()
-                    .list_recoverable_heights(min_retained_height);
+                let absent_heights = self.list_recoverable_heights(min_retained_height);
                 let mut upload = self.start_upload(identity, heights)?;
                 upload.archive_window(true)?;
                 upload.prune_missing_payloads(&absent_heights)?;
-                if self
-                    .store
-                    .0
-                    .state
-                    .lock()
-                    .list_uploadable_heights()
-                    .overlaps(heights)
-                {
+                let (state, archive) = &self.store.lock_states();
+                if archive.list_uploadable_heights(state).overlaps(heights) {
                     self.incomplete_heights.insert(heights.clone());
                 }
             }
             Task::MoveIndexFile(file) => {
                 let heights = get_window_heights(file.first_height);
                 let mut upload = self.start_upload(identity, &heights)?;
-                self.store.move_index_file(file, |name, contents| {
-                    upload.store_object(name, contents)?;
-                    upload.check_identity()
-                })?;
+                self.store
+                    .0
+                    .archive
+                    .move_index_file(file, |name, contents| {
+                        upload.store_object(name, contents)?;
+                        upload.check_identity()
+                    })?;
             }
             Task::PruneWindow(heights) => {
                 let mut upload = self.start_upload(identity, heights)?;
@@ -409,7 +418,7 @@ impl ArchiveWriter {
                 return Ok(());
             }
         }
-        let archive = &mut self.store.0.state.lock().archive;
+        let archive = &mut *self.store.0.archive.lock_state();
         archive.verified_heights.extend(heights.iter().cloned());
         Ok(())
     }
@@ -422,12 +431,7 @@ impl ArchiveWriter {
         min_retained_height: Height,
     ) -> Result<()> {
         let mut upload = self.start_upload(identity, heights)?;
-        let store = self.store.clone();
-        let list_absent_heights = || {
-            let state = store.0.state.lock();
-            state.list_recoverable_heights(min_retained_height)
-        };
-        let absent_heights = list_absent_heights();
+        let absent_heights = self.list_recoverable_heights(min_retained_height);
         if upload.has_any_block(&clip_ranges(&absent_heights, heights))? {
             let has_gap = self
                 .store
@@ -440,9 +444,11 @@ impl ArchiveWriter {
             upload.archive_window(self.is_backfill_stalled || !has_gap)?;
             upload.prune_missing_payloads(&absent_heights)?;
             // A later step would have to read the blocks again.
-            let is_prunable = self
-                .list_prunable_windows(&self.store.0.state.lock(), min_retained_height)
-                .any(|window| window == *heights);
+            let is_prunable = {
+                let (state, archive) = &self.store.lock_states();
+                self.list_prunable_windows(state, archive, min_retained_height)
+                    .any(|window| window == *heights)
+            };
             if is_prunable {
                 upload.prune_window()?;
             }
@@ -453,7 +459,9 @@ impl ArchiveWriter {
             let unlisted_heights = subtract_ranges(&absent_heights, &listed_heights);
             self.record_unrecoverable_heights(unlisted_heights);
         }
-        if list_absent_heights().overlaps(heights)
+        if self
+            .list_recoverable_heights(min_retained_height)
+            .overlaps(heights)
             && !(self.is_backfill_stalled && upload.restore_headers()?)
         {
             self.record_unrecoverable_heights([heights.clone()].into());
@@ -463,7 +471,7 @@ impl ArchiveWriter {
 
     /// Records that the archive lacks those of `heights` that have no catalog.
     fn record_unrecoverable_heights(&mut self, heights: RangeSet<u64>) {
-        let archive = &mut self.store.0.state.lock().archive;
+        let archive = &mut *self.store.0.archive.lock_state();
         let absent_heights = subtract_ranges(&heights, &archive.heights);
         archive.absent_heights.extend(absent_heights);
         self.unrecoverable_heights.extend(heights);
@@ -482,7 +490,7 @@ impl BlockStore {
 
     /// Returns the pruned heights at which an epoch ends. Only their certificates are still local.
     fn list_pruned_transition_heights(&self) -> Result<RangeSet<u64>> {
-        let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
+        let pruned_headers = self.0.archive.list_pruned_headers();
         let end_height = pruned_headers.last().map_or(0, |range| range.end);
         let mut heights = RangeSet::new();
         for epoch in (0..self.get_tip().epoch.0).map(Epoch) {

@@ -78,11 +78,13 @@ impl BlockStore {
             return Ok(());
         };
         self.confirm_archived_blocks(objects.clone(), &older_heights)?;
-        let unconfirmed_heights = &older_heights & &self.0.state.lock().archive.irreparable_heights;
+        let unconfirmed_heights = &older_heights & &self.0.archive.lock_state().irreparable_heights;
         if let Some(range) = unconfirmed_heights.first() {
             // An unmounted archive is empty.
             let is_outage = self
-                .list_archived_windows(&*objects)
+                .0
+                .archive
+                .list_windows(&*objects)
                 .map_or(true, |list| list.is_empty());
             check_argument!(
                 is_outage,
@@ -97,7 +99,7 @@ impl BlockStore {
     /// Whether `older_backup` has a pruned block that [`Self::confirm_history`] could not read back.
     pub(crate) fn has_unconfirmed_block(&self, older_backup: &Self) -> bool {
         let older_heights = convert_ranges(older_backup.list_available_ranges());
-        !(&older_heights & &self.0.state.lock().archive.irreparable_heights).is_empty()
+        !(&older_heights & &self.0.archive.lock_state().irreparable_heights).is_empty()
     }
 
     /// Reads everything that the store has, and copies what is damaged from `sources`.
@@ -263,7 +265,7 @@ impl BlockStore {
         for range in convert_ranges(self.list_available_ranges()) {
             heights.remove(range);
         }
-        for range in self.0.state.lock().archive.pruned_headers.iter() {
+        for range in self.0.archive.lock_state().pruned_headers.iter() {
             heights.remove(range.clone());
         }
         heights

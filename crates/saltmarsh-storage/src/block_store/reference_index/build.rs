@@ -26,7 +26,11 @@ impl BlockStore {
             file_system.create_directory(DIRECTORY)?;
         }
         let local_runs = names.iter().filter_map(|name| Run::parse_name(name));
-        let slot_indexes = self.list_archived_files(IndexKind::Reference).into_iter();
+        let slot_indexes = self
+            .0
+            .archive
+            .list_index_files(IndexKind::Reference)
+            .into_iter();
         let stored_runs = local_runs.chain(slot_indexes.flatten().map(Run::from_slot_index));
         let mut builder = IndexBuilder {
             store: self,
@@ -54,7 +58,7 @@ impl<F: FnMut() -> bool> IndexBuilder<'_, F> {
     }
 
     fn remove_run(&self, run: Run) -> Result<()> {
-        self.store.remove_index_file(&run.get_file_id())
+        self.store.0.archive.remove_index_file(&run.get_file_id())
     }
 
     /// Returns the height below which no file is needed.

@@ -72,7 +72,10 @@ impl<'a> RunFile<'a> {
         {
             return Ok(entries);
         }
-        self.store.remove_index_file(&self.run.get_file_id())?;
+        self.store
+            .0
+            .archive
+            .remove_index_file(&self.run.get_file_id())?;
         Err(RunError::Unavailable)
     }
 

@@ -18,7 +18,7 @@ use crate::{Lookup, Result};
 impl Upload {
     /// Returns the heights of each catalog of this window.
     fn list_catalog_heights(&self) -> Vec<Range<u64>> {
-        let archive = &self.store.0.state.lock().archive;
+        let archive = &*self.store.0.archive.lock_state();
         match archive.pruned_headers.overlaps(&self.heights) {
             true => vec![self.heights.clone()],
             false => archive.list_catalogs(&self.heights),
@@ -73,7 +73,7 @@ impl Upload {
             unreadable_heights = self.list_unreadable_heights(heights)?;
         }
         self.record_lost_heights(heights, &unreadable_heights);
-        let archive = &mut self.store.0.state.lock().archive;
+        let archive = &mut *self.store.0.archive.lock_state();
         archive.irreparable_heights =
             &subtract_ranges(&archive.irreparable_heights, heights) | &unreadable_heights;
         Ok(unreadable_heights.is_empty())
@@ -88,7 +88,7 @@ impl Upload {
                 "the archived copy of these blocks is missing or damaged"
             );
         }
-        let archive = &mut self.store.0.state.lock().archive;
+        let archive = &mut *self.store.0.archive.lock_state();
         archive.lost_heights = &subtract_ranges(&archive.lost_heights, heights)
             | &(unreadable_heights & &archive.heights);
     }
@@ -102,7 +102,7 @@ impl Upload {
     /// Has the lost indexes rebuilt, records the lost blocks, and returns whether there are none.
     pub fn inspect_window(&mut self) -> Result<bool> {
         let index_objects: Vec<_> = {
-            let objects = &mut self.store.0.state.lock().archive.unreadable_index_objects;
+            let objects = &mut self.store.0.archive.lock_state().unreadable_index_objects;
             objects
                 .extract_if(.., |_, (id, _)| id.first_height == self.heights.start)
                 .collect()
@@ -110,13 +110,13 @@ impl Upload {
         for (name, (id, end_offset)) in index_objects {
             if self.window.get_object_size(&name) < Some(end_offset) {
                 tracing::warn!(name, "an index file in the archive is missing or truncated");
-                self.store.remove_index_file(&id)?;
+                self.store.0.archive.remove_index_file(&id)?;
             }
         }
         let heights = RangeSet::from_iter(self.list_catalog_heights());
         let unreadable_heights = self.list_unreadable_heights(&heights)?;
         self.record_lost_heights(&heights, &unreadable_heights);
-        let archive = &mut self.store.0.state.lock().archive;
+        let archive = &mut *self.store.0.archive.lock_state();
         archive.unreadable_heights.remove(self.heights.clone());
         Ok(unreadable_heights.is_empty())
     }

@@ -88,7 +88,8 @@ impl Upload {
 
     /// Call it between a request and any local change that depends on its result.
     pub fn check_identity(&self) -> Result<()> {
-        self.identity.check_archive(&self.store, &*self.objects)
+        self.identity
+            .check_archive(&self.store.0.archive, &*self.objects)
     }
 
     /// Stores the objects of the window and then its catalog. Returns `false` if neither the store
@@ -98,7 +99,7 @@ impl Upload {
         // An archived block counts only with its local header.
         ignore_archive_error(self.restore_headers())?;
         let heights = self.heights.clone();
-        let has_catalog = self.store.0.state.lock().archive.heights.overlaps(&heights);
+        let has_catalog = self.store.0.archive.lock_state().heights.overlaps(&heights);
         // Otherwise nothing relies on the objects before pruning has verified them.
         self.should_verify = has_catalog || !self.store.are_payloads_stored(&heights);
         if !self.should_verify {
@@ -109,13 +110,10 @@ impl Upload {
         if self.archive_heights(heights.clone())? {
             return Ok(true);
         }
-        let is_returning = self
-            .store
-            .0
-            .state
-            .lock()
-            .list_returning_windows()
-            .overlaps(&heights);
+        let is_returning = {
+            let (state, archive) = &self.store.lock_states();
+            archive.list_returning_windows(state).overlaps(&heights)
+        };
         if may_split && !is_returning && !self.store.is_header_pruned(Height(heights.start)) {
             let mut available_heights = RangeSet::new();
             for height in heights.clone() {
@@ -145,7 +143,7 @@ impl Upload {
         };
         self.check_identity()?;
         if !self.store.is_header_pruned(Height(heights.start)) {
-            self.store.write_catalog(&catalog)?;
+            self.store.0.archive.write_catalog(&catalog)?;
         }
         if self.should_verify {
             self.verified_heights.insert(heights);
@@ -348,13 +346,13 @@ impl Upload {
         contents: Bytes,
         is_valid: impl Fn(Bytes) -> bool,
     ) -> Result<()> {
-        let is_unverified = (self.store.0.state.lock().archive.unverified_objects).contains(name);
+        let is_unverified = (self.store.0.archive.lock_state().unverified_objects).contains(name);
         let stored = match self.window.read_object(name) {
             // Writing the object has not made it readable, so another write would not either.
             Err(error) if is_unverified => return Err(error),
             result => ignore_archive_error(result)?.flatten(),
         };
-        (self.store.0.state.lock().archive.unverified_objects).remove(name);
+        (self.store.0.archive.lock_state().unverified_objects).remove(name);
         if stored.clone().is_some_and(&is_valid) {
             return Ok(());
         }
@@ -376,7 +374,7 @@ impl Upload {
             return Ok(());
         }
         let stored = self.window.read_object(name).inspect_err(|_| {
-            (self.store.0.state.lock().archive.unverified_objects).insert(name.to_owned());
+            (self.store.0.archive.lock_state().unverified_objects).insert(name.to_owned());
         })?;
         if !stored.is_some_and(is_valid) {
             return Err(StorageError::archive(
