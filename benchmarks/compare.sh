@@ -16,7 +16,7 @@ export CARGO_TARGET_DIR
 
 cargo build --release --locked --manifest-path floor/Cargo.toml
 cargo build --release --locked --manifest-path peer/Cargo.toml
-cargo build --release --locked --package saltmarsh-bench
+cargo build --profile dist --locked --package saltmarsh-bench
 
 # All three programs sync to the file system of output_directory.
 data_directory=$(mktemp -d "$output_directory/data-XXXXXX")
@@ -32,7 +32,7 @@ for ((run_number = 1; run_number <= run_count; run_number++)); do
         --wal-directory "$data_directory" >"$run_directory/floor.json"
     DURATION_S=$duration_s TMPDIR=$data_directory \
         peer/run-local.sh "$validator_count" "$run_directory/peer.jsonl" >"$run_directory/peer.txt"
-    "$CARGO_TARGET_DIR/release/saltmarsh-bench" run workloads/reference.toml \
+    "$CARGO_TARGET_DIR/dist/saltmarsh-bench" run workloads/reference.toml \
         --set "network.validators=$validator_count" --set "phase.0.duration_s=$duration_s" \
         --output-directory "$run_directory/saltmarsh" >&2
 done

@@ -143,7 +143,7 @@ def main() -> int:
     parser.add_argument("target", choices=[*list_targets(), *list_overload_targets(0)])
     parser.add_argument("--capacity", type=float, help="transfers/s that the set-up carries")
     parser.add_argument("--output-directory", type=Path, help="default: delete the results")
-    default_program = BENCHMARK_DIRECTORY.parent / "target/release/saltmarsh-bench"
+    default_program = BENCHMARK_DIRECTORY.parent / "target/dist/saltmarsh-bench"
     parser.add_argument("--program", type=Path, default=default_program)
     options, further_arguments = parser.parse_known_args()
     targets = list_targets()
@@ -153,7 +153,7 @@ def main() -> int:
         targets = list_overload_targets(options.capacity)
     if not options.program.is_file():
         parser.error(
-            f"{options.program} is missing; run `cargo build --release -p saltmarsh-bench`"
+            f"{options.program} is missing; run `cargo build --profile dist -p saltmarsh-bench`"
         )
     if options.target == "S10":
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:S10_CORE_COUNT])

@@ -77,7 +77,7 @@ def check_growth(name: str, values: list[float]) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--output-directory", type=Path, required=True)
-    default_program = BENCHMARK_DIRECTORY.parent / "target/release/saltmarsh-bench"
+    default_program = BENCHMARK_DIRECTORY.parent / "target/dist/saltmarsh-bench"
     parser.add_argument("--program", type=Path, default=default_program)
     options, further_arguments = parser.parse_known_args()
     output_directory = options.output_directory.resolve()

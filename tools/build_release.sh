@@ -14,11 +14,11 @@ export CARGO_TARGET_DIR SOURCE_DATE_EPOCH
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-cargo build --locked --release --package saltmarsh
+cargo build --locked --profile dist --package saltmarsh
 MATURIN_PEP517_ARGS=--locked python3 -m pip wheel --quiet --disable-pip-version-check --no-deps \
     --wheel-dir "$work_directory/output" ./python
 
-program=$CARGO_TARGET_DIR/release/saltmarsh
+program=$CARGO_TARGET_DIR/dist/saltmarsh
 name=$("$program" --version | tr ' ' -)-$(rustc --print host-tuple)
 mkdir "$work_directory/$name"
 cp "$program" "$work_directory/$name"

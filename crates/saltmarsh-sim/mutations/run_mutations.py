@@ -21,7 +21,6 @@ REPOSITORY = DIRECTORY.parents[2]
 BUILD_COMMAND = [
     *["cargo", "build", "--quiet", "--release", "--package", "saltmarsh-sim"],
     *["--config", "profile.release.lto=false"],
-    *["--config", "profile.release.codegen-units=16"],
 ]
 VARIABLE = "SALTMARSH_MUTATION"
 ACTIVE_MUTATION = (
