@@ -2,12 +2,12 @@
 # Tests keys against other implementations: the PKCS#11 token Kryoptic, OpenSSL and Java. It runs the
 # `sh` examples of docs/participants/keys.md and docs/participants/http-payments.md.
 #
-# Usage: tools/check_signers.sh SALTMARSH_PROGRAM
+# Usage: tools/check_signers.sh SALTMARSH_PROGRAM | --only-build
 # Needs Cargo, curl, jq, pkg-config and micromamba, which installs OpenSSL and Java from conda-forge
-# in the target directory.
+# in the target directory. --only-build installs those and builds the token for later runs.
 set -euo pipefail
 
-program=$(realpath "$1")
+program=$(realpath -- "$1")
 repository=$(realpath "$(dirname "$0")/..")
 tools_directory=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}/signer-tools")
 environment=$tools_directory/environment
@@ -43,6 +43,7 @@ if [[ ! -f $module ]]; then
         --channel conda-forge 'openssl>=3.5,<4' openjdk=25 libclang libsqlite
     build_token
 fi
+[[ $1 != --only-build ]] || exit 0
 printf '[[slots]]\nslot = 0\ndbtype = "sqlite"\ndbargs = "%s/token.sqlite"\n' "$PWD" >token.conf
 KRYOPTIC_CONF=$PWD/token.conf SALTMARSH_TEST_PKCS11_MODULE=$module \
     cargo test --manifest-path "$repository/Cargo.toml" --workspace --locked --test cli -- --ignored keys::
