@@ -1,5 +1,6 @@
 //! The JSON and text forms, which are a stable interface.
 
+mod files;
 mod stream;
 
 use proptest::prelude::*;

@@ -1,6 +1,6 @@
 //! Each test alters a real run in one way, and requires the checker to report that violation.
 //!
-//! `data/` holds the genesis and the output of `record --duration-s 3 --rate 1000` and `check` for
+//! `tests/data/` holds the genesis and the output of `record --duration-s 3 --rate 1000` and `check` for
 //! four validators with a 100 ms block interval, one of which rotated its keys during the run.
 
 use std::path::{Path, PathBuf};
@@ -24,7 +24,7 @@ use saltmarsh_witness::format::codec::Reader;
 use saltmarsh_witness::format::operation::{Authorization, Operation};
 use saltmarsh_witness::network::load_genesis;
 
-const LEDGER_FILE: &[u8] = include_bytes!("data/ledger.bin");
+const LEDGER_FILE: &[u8] = include_bytes!("../data/ledger.bin");
 const OPTIONS: CheckOptions = CheckOptions {
     resume_timeout_s: 10,
     healed_at: Vec::new(),

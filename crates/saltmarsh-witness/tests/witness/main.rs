@@ -1,0 +1,4 @@
+//! Tests of the independent verifiers and of the checker.
+
+mod altered_records;
+mod vectors;
