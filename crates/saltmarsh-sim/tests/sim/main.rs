@@ -16,3 +16,6 @@ mod seeds;
 mod slow_links;
 mod withheld_finalizations;
 mod wrong_clocks;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
