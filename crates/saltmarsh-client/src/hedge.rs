@@ -131,7 +131,7 @@ impl<T> Race<'_, T> {
     /// Returns the error that ends the read if no further validator answers. There is one if an honest
     /// validator has stated it, or if too few validators remain for a result.
     fn find_refusal(&self, client: &Client, has_timed_out: bool) -> Option<ClientError> {
-        let is_hopeless =
+        let is_unconfirmable =
             self.definitive_errors.len() + self.configured_count > self.confirming.len();
         // Validators for which the client has no token say nothing about the others.
         let mut errors = self.definitive_errors.clone();
@@ -143,7 +143,7 @@ impl<T> Race<'_, T> {
             return self
                 .definitive_errors
                 .first()
-                .filter(|_| is_hopeless)
+                .filter(|_| is_unconfirmable)
                 .cloned();
         };
         let is_untrusted = matches!(error, ClientError::Api { validator, .. } if client.is_untrusted_follower(*validator));
@@ -159,10 +159,10 @@ impl<T> Race<'_, T> {
         }
         let is_exhausted = has_timed_out || !self.retry.has_untried_validator(&self.confirming);
         if actual < required && !error.code().is_some_and(is_validator_specific) {
-            return (is_hopeless && is_exhausted)
+            return (is_unconfirmable && is_exhausted)
                 .then_some(ClientError::Unconfirmed { actual, required });
         }
-        (is_hopeless || (is_exhausted && actual >= required)).then(|| error.clone())
+        (is_unconfirmable || (is_exhausted && actual >= required)).then(|| error.clone())
     }
 }
 

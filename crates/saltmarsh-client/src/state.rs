@@ -33,11 +33,11 @@ fn find_confirmed<'a, T: PartialEq + 'a>(
 ) -> Option<usize> {
     let is_confirmed = |vote: &Vote<T>| {
         [Height::le, Height::ge].iter().all(|is_in_range| {
-            let supporters = votes
+            let matching_votes = votes
                 .clone()
                 .filter(|other| is_in_range(&other.height, &vote.height))
                 .filter(|other| other.value == vote.value);
-            BTreeSet::from_iter(supporters.map(|other| other.validator)).len() >= required_count
+            BTreeSet::from_iter(matching_votes.map(|other| other.validator)).len() >= required_count
         })
     };
     let candidates = votes.clone().enumerate();

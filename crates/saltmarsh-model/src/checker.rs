@@ -46,7 +46,7 @@ pub struct Report {
     pub state_count: usize,
     pub counterexample: Option<Counterexample>,
     /// Situations that the model is meant to cover, but that the search did not reach.
-    pub unreached_situations: Vec<&'static str>,
+    pub unreached_properties: Vec<&'static str>,
 }
 
 /// Checks every reachable state of `model`, up to a permutation of the validators.
@@ -85,11 +85,11 @@ where
     let mut report = Report {
         state_count: checker.unique_state_count(),
         counterexample: None,
-        unreached_situations: Vec::new(),
+        unreached_properties: Vec::new(),
     };
     for property in checker.model().properties() {
         match (property.expectation, checker.discovery(property.name)) {
-            (Expectation::Sometimes, None) => report.unreached_situations.push(property.name),
+            (Expectation::Sometimes, None) => report.unreached_properties.push(property.name),
             (Expectation::Always, Some(path)) if report.counterexample.is_none() => {
                 let actions = path
                     .into_actions()

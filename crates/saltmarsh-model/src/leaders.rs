@@ -1,7 +1,7 @@
 //! One term: its lottery, suspicions that can be withdrawn, and its end (N4, N5, L1 and L3).
 //!
 //! The thresholds f + 1, n / 2 and q differ only from n = 7 on, so this model takes f as a
-//! parameter. The f Byzantine validators reveal tickets, propose, accuse and vote selectively at any
+//! parameter. The f Byzantine validators reveal tickets, propose, suspect and vote selectively at any
 //! time. An action is *guaranteed* if it needs neither them nor a delayed message. Only suspicions
 //! can be undone, so every fair execution reaches a state without a guaranteed action.
 
@@ -73,7 +73,7 @@ impl Validator {
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct State {
     /// An honest validator has the lowest ticket, honest messages arrive before any timer expires,
-    /// and the false suspicions at any moment, with f accusations, are no majority.
+    /// and the false suspicions at any moment, with f Byzantine ones, are no majority.
     is_timely: bool,
     /// With censorship, the highest honest finalize vote when the last honest validator nullified.
     max_finalizable_view: Option<u8>,
@@ -222,17 +222,18 @@ impl LeaderModel {
         byzantine_count: usize,
     ) -> bool {
         let is_nullifier = |peer: &Validator| peer.has_nullified_above(validator.finalized_view);
-        let accuser_count = state.count_validators(|peer| {
+        let suspicion_count = state.count_validators(|peer| {
             peer.suspects_leader || (is_nullifier(peer) && self.has_rule(Rule::NullifiersAccuse))
         });
         let min_nullifiers =
             self.get_faulty_count() + usize::from(self.has_rule(Rule::NullifierCount));
-        let min_accusers = self.get_majority() - usize::from(!self.has_rule(Rule::AccuserCount));
+        let min_suspicion_count =
+            self.get_majority() - usize::from(!self.has_rule(Rule::AccuserCount));
         state.count_validators(is_nullifier) + byzantine_count >= min_nullifiers
-            || accuser_count + byzantine_count >= min_accusers
+            || suspicion_count + byzantine_count >= min_suspicion_count
     }
 
-    /// N4 and S2. Byzantine accusations can suppress a vote for any time, without a nullify vote,
+    /// N4 and S2. Byzantine suspicions can suppress a vote for any time, without a nullify vote,
     /// which permits more than the protocol.
     fn add_finalize_votes(
         &self,
@@ -422,9 +423,9 @@ impl Model for LeaderModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let accuser_count =
+        let suspicion_count =
             state.count_validators(|peer| peer.suspects_leader) + self.get_faulty_count();
-        let may_suspect_falsely = !state.is_timely || accuser_count + 1 < self.get_majority();
+        let may_suspect_falsely = !state.is_timely || suspicion_count + 1 < self.get_majority();
         let may_time_out = may_suspect_falsely || !self.has_pending_message(state);
         let nullifier_index = state.validators.iter().position(|validator| {
             self.has_censorship

@@ -56,8 +56,8 @@ fn main() -> ExitCode {
         return ExitCode::FAILURE;
     }
     println!("no counterexample");
-    for situation in report.unreached_situations {
-        println!("not reached within these bounds: {situation}");
+    for property in report.unreached_properties {
+        println!("not reached within these bounds: {property}");
     }
     ExitCode::SUCCESS
 }

@@ -113,7 +113,7 @@ fn check_censorship(removed_rule: Option<Rule>) -> Report {
 
 fn assert_properties_hold(report: Report) {
     assert_eq!(report.counterexample, None);
-    assert_eq!(report.unreached_situations, [""; 0]);
+    assert_eq!(report.unreached_properties, [""; 0]);
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn repair_restores_progress_from_every_state() {
 }
 
 #[test]
-fn withdrawn_suspicions_and_selective_accusations_stall_no_term() {
+fn withdrawn_and_selective_suspicions_stall_no_term() {
     assert_properties_hold(check_suspicions(None));
 }
 

@@ -15,7 +15,7 @@ use crate::file_system::SECTOR_BYTES;
 const SEQUENCE_BYTES: usize = 8;
 const LENGTH_BYTES: usize = 8;
 const DATA_BYTES: usize = SECTOR_BYTES - 2 * SEQUENCE_BYTES - CHECKSUM_BYTES;
-const MAX_PIECE_BYTES: usize = 512 * SECTOR_BYTES;
+const MAX_BUFFER_BYTES: usize = 512 * SECTOR_BYTES;
 
 type Sector = [u8; SECTOR_BYTES];
 
@@ -57,47 +57,47 @@ impl FrameCodec {
     /// Returns the frame with `body`.
     pub fn encode_frame(self, sequence: u64, body: &[u8]) -> Vec<u8> {
         let mut frame = Vec::new();
-        let Ok(()) = self.encode_pieces(sequence, &[body], |piece| {
-            frame.extend_from_slice(piece);
+        let Ok(()) = self.encode_buffered(sequence, &[body], |buffer| {
+            frame.extend_from_slice(buffer);
             Ok::<_, Infallible>(())
         });
         frame
     }
 
-    /// Passes the frame whose body is the concatenation of `parts` to `write_piece`, in order. A piece
+    /// Passes the frame whose body is the concatenation of `parts` to `write_buffer`, in order. A buffer
     /// is small enough to be still in the processor's cache.
-    pub fn encode_pieces<E>(
+    pub fn encode_buffered<E>(
         self,
         sequence: u64,
         parts: &[&[u8]],
-        mut write_piece: impl FnMut(&[u8]) -> Result<(), E>,
+        mut write_buffer: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let body_bytes: usize = parts.iter().map(|part| part.len()).sum();
         let (sequence, length) = (sequence.to_be_bytes(), (body_bytes as u64).to_be_bytes());
         let (mut part, mut later_parts) = (length.as_slice(), parts.iter());
         let initial_hasher = start_checksum(&[&self.salt, &sequence]);
         let mut remaining_bytes = get_frame_size(body_bytes);
-        let mut piece = Vec::with_capacity(remaining_bytes.min(MAX_PIECE_BYTES));
+        let mut buffer = Vec::with_capacity(remaining_bytes.min(MAX_BUFFER_BYTES));
         while remaining_bytes > 0 {
-            piece.extend_from_slice(&sequence);
-            let data = piece.len()..piece.len() + DATA_BYTES;
+            buffer.extend_from_slice(&sequence);
+            let data = buffer.len()..buffer.len() + DATA_BYTES;
             loop {
-                let length = part.len().min(data.end - piece.len());
-                piece.extend_from_slice(part.split_off(..length).expect("length is within part"));
-                match (piece.len() < data.end).then(|| later_parts.next()) {
+                let length = part.len().min(data.end - buffer.len());
+                buffer.extend_from_slice(part.split_off(..length).expect("length is within part"));
+                match (buffer.len() < data.end).then(|| later_parts.next()) {
                     Some(Some(next_part)) => part = next_part,
                     _ => break,
                 }
             }
-            piece.resize(data.end, 0);
+            buffer.resize(data.end, 0);
             let mut hasher = initial_hasher.clone();
-            hasher.update(&piece[data]);
-            piece.extend_from_slice(&hasher.finalize().to_be_bytes());
-            piece.extend_from_slice(&sequence);
+            hasher.update(&buffer[data]);
+            buffer.extend_from_slice(&hasher.finalize().to_be_bytes());
+            buffer.extend_from_slice(&sequence);
             remaining_bytes -= SECTOR_BYTES;
-            if remaining_bytes == 0 || piece.len() == MAX_PIECE_BYTES {
-                write_piece(&piece)?;
-                piece.clear();
+            if remaining_bytes == 0 || buffer.len() == MAX_BUFFER_BYTES {
+                write_buffer(&buffer)?;
+                buffer.clear();
             }
         }
         Ok(())

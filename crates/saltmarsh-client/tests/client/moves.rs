@@ -99,8 +99,10 @@ async fn validator_that_moves_with_other_keys_gets_no_token_and_is_not_omitted()
     fixture.settle_amounts(&[0]).await;
     let url = publish_address(&fixture, CURRENT_INDEX, 1);
     let client = connect_client(&fixture, 2, 5).await;
-    let liars = [0, PREVIOUS_INDEX];
-    fixture.network.set_behavior(liars, Behavior::FalseState);
+    let faulty_indexes = [0, PREVIOUS_INDEX];
+    fixture
+        .network
+        .set_behavior(faulty_indexes, Behavior::FalseState);
     let error = client.get_account(PAYEE).await.unwrap_err().to_string();
     assert!(error.contains(&url) && error.contains("`url`"), "{error}");
     assert!(!has_received_token(&fixture, CURRENT_INDEX));
@@ -121,15 +123,19 @@ async fn previous_address_confirms_no_balance_and_no_expiry() {
         assert!(has_received_token(&fixture, PREVIOUS_INDEX));
         publish_address(&fixture, CURRENT_INDEX, key_generation);
         let (batch, execution) = fixture.settle_amounts(&[1]).await;
-        let liars = [0, PREVIOUS_INDEX];
-        fixture.network.set_behavior(liars, Behavior::FalseState);
+        let faulty_indexes = [0, PREVIOUS_INDEX];
+        fixture
+            .network
+            .set_behavior(faulty_indexes, Behavior::FalseState);
         assert_eq!(clients[0].get_account(PAYEE).await.unwrap().balance, 6);
 
         let ledger = &fixture.network.ledger;
         ledger.set_time(batch.key().id.timestamp_ms() + 86_400_000);
         let height = ledger.state().get_height();
         wait_until(|| ledger.state().get_height() > height).await;
-        fixture.network.set_behavior(liars, Behavior::FalseExpiry);
+        fixture
+            .network
+            .set_behavior(faulty_indexes, Behavior::FalseExpiry);
         assert_eq!(clients[1].wait_for_batch(batch.key()).await, Ok(execution));
     }
 }

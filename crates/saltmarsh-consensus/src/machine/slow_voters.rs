@@ -78,7 +78,7 @@ impl Consensus {
 
     /// Whether the term's lowest open view lacks only votes that no other leader would get sooner.
     fn lacks_only_votes(&self) -> bool {
-        let (view, suspecting_peers) = (self.get_lowest_open_view(), self.list_accusing_peers());
+        let (view, suspecting_peers) = (self.get_lowest_open_view(), self.list_suspecting_peers());
         view > self.plan.voter_wait.deferred_view
             && suspecting_peers.len() <= self.config.validators.max_faulty()
             && self.can_every_validator_vote(view, &suspecting_peers)

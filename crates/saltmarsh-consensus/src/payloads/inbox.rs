@@ -73,11 +73,11 @@ impl PayloadInbox {
             self.discard_items(self.term_start, |other| other == sender);
         }
         let used_bytes = self.used_bytes[sender.as_usize()] + get_charged_bytes(shard);
-        let has_room = used_bytes <= self.quota_bytes;
-        if has_room {
+        let has_capacity = used_bytes <= self.quota_bytes;
+        if has_capacity {
             self.used_bytes[sender.as_usize()] = used_bytes;
         }
-        has_room
+        has_capacity
     }
 
     /// Stores the first proposal of `sender` for `view`.

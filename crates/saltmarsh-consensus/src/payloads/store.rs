@@ -432,12 +432,12 @@ impl PayloadStore {
                 .into_iter()
                 .take(BURST_BLOCK_COUNT)
                 .take_while(|(_, block, finalized_at)| {
-                    let has_room = retained_bytes < RECENT_BLOCK_BYTES
+                    let has_capacity = retained_bytes < RECENT_BLOCK_BYTES
                         && (retained_count < RECENT_BLOCK_COUNT
                             || now < *finalized_at + BURST_RETENTION);
                     retained_bytes += block.payload.len();
                     retained_count += 1;
-                    has_room
+                    has_capacity
                 });
         self.recent_blocks.extend(retained);
         digests

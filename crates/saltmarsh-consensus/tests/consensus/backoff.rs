@@ -156,14 +156,14 @@ fn start_with_slow_peer(failed_term_count: u64) -> (Fixture, TestBlock) {
     (fixture, block)
 }
 
-/// Makes the first `accuser_count` voters of the current term suspect its leader.
-fn deliver_suspicions(fixture: &mut Fixture, accuser_count: usize) {
+/// Makes the first `suspicion_count` voters of the current term suspect its leader.
+fn deliver_suspicions(fixture: &mut Fixture, suspicion_count: usize) {
     let status = Status {
         suspects_leader: true,
         ..fixture.peer_status
     };
     let voters = fixture.list_voters(fixture.consensus.get_leadership().term.0);
-    for peer in voters.into_iter().take(accuser_count) {
+    for peer in voters.into_iter().take(suspicion_count) {
         fixture.deliver_message(peer, status, Body::Status);
     }
 }

@@ -338,8 +338,8 @@ impl Fixture {
             suspects_leader: true,
             ..self.peer_status
         };
-        let supporters = self.peers[..self.validators().validator_count() / 2].to_vec();
-        for peer in supporters {
+        let selected_peers = self.peers[..self.validators().validator_count() / 2].to_vec();
+        for peer in selected_peers {
             self.deliver_message(peer, status, Body::Status);
         }
     }

@@ -28,7 +28,7 @@ fn suspicion_is_broadcast_at_once_and_restricts_no_vote() {
 }
 
 #[test]
-fn term_is_abandoned_by_a_majority_of_accusers_or_by_more_than_f_nullifiers() {
+fn term_is_abandoned_by_a_majority_of_suspicions_or_by_more_than_f_nullifiers() {
     for (has_own_suspicion, suspecter_count, nullifier_count, expected) in [
         (true, 4, 0, false),
         (true, 0, 4, false),
@@ -62,7 +62,7 @@ fn term_is_abandoned_by_a_majority_of_accusers_or_by_more_than_f_nullifiers() {
 }
 
 #[test]
-fn finalization_releases_no_finalize_vote_while_a_majority_accuses_the_leader() {
+fn finalization_releases_no_finalize_vote_while_a_majority_suspects_the_leader() {
     let (mut fixture, chain) = Fixture::start_in_second_term(4, 2);
     fixture.peer_status.suspects_leader = true;
     fixture.deliver_from_all(Body::Status);

@@ -151,7 +151,7 @@ impl Dispatcher {
     }
 
     /// Whether `validator` has neither a late batch, nor declined one recently.
-    fn has_room(&self, now: Time, validator: ValidatorId) -> bool {
+    fn has_no_backlog(&self, now: Time, validator: ValidatorId) -> bool {
         let queue = self.queues.get(&validator);
         !self.validators.has_declined_recently(now, validator)
             && !queue.is_some_and(|queue| self.is_late(now, queue))
@@ -159,7 +159,7 @@ impl Dispatcher {
 
     /// Whether a batch that another validator has accepted may be sent to `validator` too.
     fn accepts_late_batches(&self, now: Time, validator: ValidatorId) -> bool {
-        !self.moves.is_overloaded(now) || self.has_room(now, validator)
+        !self.moves.is_overloaded(now) || self.has_no_backlog(now, validator)
     }
 
     /// Whether the primary has batches, and none of them is late.
@@ -385,7 +385,7 @@ impl Dispatcher {
         // A moved batch was the oldest of its queue, so its first validator may have delivered it.
         if lateness.is_zero()
             && (is_exclusive || is_hedged)
-            && self.has_room(now, backup)
+            && self.has_no_backlog(now, backup)
             && self.has_late_batch(now)
         {
             self.moves.earn_tokens(self.submissions.len());

@@ -36,7 +36,7 @@ pub(super) struct FlowControl {
     has_leader_backlog: bool,
     load: Load,
     /// For this long, the leader counts as having room, because a block has left little pending.
-    remaining_room_time: Duration,
+    remaining_capacity_time: Duration,
     /// Until then, a backlog may be that of a handover, and causes no saturation.
     drain_deadline: Duration,
 }
@@ -84,9 +84,9 @@ impl FlowControl {
         let (limit, duration) = (self.get_sustained_credit(limits), limits.averaging_time());
         let saturated = Load::Saturated(now + 2 * duration);
         let elapsed = std::mem::take(&mut self.unrecorded_time);
-        self.remaining_room_time = match pending_cost <= limit / 4 {
+        self.remaining_capacity_time = match pending_cost <= limit / 4 {
             true => limits.base_timeout / 2,
-            false => self.remaining_room_time.saturating_sub(elapsed),
+            false => self.remaining_capacity_time.saturating_sub(elapsed),
         };
         self.load = match self.load {
             Load::Saturated(_) if pending_cost > limit / 2 => saturated,
@@ -120,7 +120,9 @@ impl FlowControl {
     /// Returns the cost of the forwarded batches that may wait for a block.
     pub fn get_credit(&self, limits: RelayLimits) -> usize {
         // Clients that repeat a backlog keep this validator saturated after the overload has ended.
-        if self.has_leader_backlog || (self.is_saturated() && self.remaining_room_time.is_zero()) {
+        if self.has_leader_backlog
+            || (self.is_saturated() && self.remaining_capacity_time.is_zero())
+        {
             return self.get_sustained_credit(limits);
         }
         let initial_credit =

@@ -82,12 +82,12 @@ impl LeaderLink {
 
     /// Forwards the own batches that `credit` covers, and offers the large ones.
     pub fn forward_batches(&mut self, step: &mut Step, credit: usize, pauses: &ForwardingPauses) {
-        let (mut batches, detour) = (Vec::new(), self.get_detour(step));
+        let (mut batches, forwarding_allowance) = (Vec::new(), self.get_forwarding_allowance(step));
         self.deliveries.take_forwardable(
             credit,
             |participant| pauses.is_paused(participant, step.now),
             |delivery| {
-                record_message(delivery, Stage::Sent, step, detour);
+                record_message(delivery, Stage::Sent, step, forwarding_allowance);
                 batches.push(delivery.verified.batch().clone());
             },
         );
@@ -127,13 +127,13 @@ impl LeaderLink {
     }
 
     fn send_offers(&mut self, step: &mut Step, keys: impl IntoIterator<Item = BatchKey>) {
-        let (mut offers, detour) = (Vec::new(), self.get_detour(step));
+        let (mut offers, forwarding_allowance) = (Vec::new(), self.get_forwarding_allowance(step));
         for key in keys {
             let Some(delivery) = self.deliveries.get_mut(&key) else {
                 continue;
             };
             if delivery.stage == Stage::Unsent {
-                record_message(delivery, Stage::Offered, step, detour);
+                record_message(delivery, Stage::Offered, step, forwarding_allowance);
             }
             (delivery.has_open_offer, delivery.updated_at) = (true, step.now);
             offers.push(Offer::from_batch(delivery.verified.batch()));
@@ -184,10 +184,10 @@ impl LeaderLink {
         }
         // The leader keeps a participant's batches in order of arrival.
         admitted_keys.sort_unstable();
-        let detour = self.get_detour(step);
+        let forwarding_allowance = self.get_forwarding_allowance(step);
         let batches = admitted_keys.iter().filter_map(|key| {
             let delivery = self.deliveries.mark_outstanding(key)?;
-            record_message(delivery, Stage::Sent, step, detour);
+            record_message(delivery, Stage::Sent, step, forwarding_allowance);
             Some(delivery.verified.batch().clone())
         });
         let batches = batches.collect();
@@ -202,17 +202,26 @@ impl LeaderLink {
 
     /// Without a connection, a batch has T to reach the leader through other validators. It counts
     /// nevertheless, because the leader can refuse connections.
-    fn get_detour(&self, step: &Step) -> Duration {
+    fn get_forwarding_allowance(&self, step: &Step) -> Duration {
         step.limits.base_timeout * u32::from(!step.is_connected(self.leader))
     }
 }
 
-fn record_message(delivery: &mut Delivery, stage: Stage, step: &Step, detour: Duration) {
-    let offered_at = *delivery.offered_at.get_or_insert(step.clock.now + detour);
+fn record_message(
+    delivery: &mut Delivery,
+    stage: Stage,
+    step: &Step,
+    forwarding_allowance: Duration,
+) {
+    let offered_at = *delivery
+        .offered_at
+        .get_or_insert(step.clock.now + forwarding_allowance);
     delivery.arrived_at = offered_at
         .saturating_sub(step.limits.offer_interval())
         .max(delivery.arrived_at);
-    delivery.delivered_at.get_or_insert(step.clock.now + detour);
+    delivery
+        .delivered_at
+        .get_or_insert(step.clock.now + forwarding_allowance);
     (delivery.stage, delivery.updated_at) = (stage, step.now);
     delivery.has_open_offer = false;
 }

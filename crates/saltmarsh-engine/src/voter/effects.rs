@@ -145,7 +145,7 @@ impl Voter {
             (channel.leader, channel.probable_successor) != (leader, successor);
         (channel.leader, channel.probable_successor) = (leader, successor);
         channel.is_handover_planned = consensus.is_handover_planned();
-        channel.suspecting_peers = consensus.list_accusing_peers();
+        channel.suspecting_peers = consensus.list_suspecting_peers();
         channel.timeout = consensus.get_service_timeout();
         let term_start = layout.get_term_start(consensus.view());
         let targets = Vec::from_iter(leader.map(|leader| (term_start, leader)));

@@ -36,7 +36,7 @@ struct State {
 }
 
 impl State {
-    fn has_room_for_events(&self) -> bool {
+    fn has_event_capacity(&self) -> bool {
         self.event_bytes < MAX_EVENT_BYTES
             && (self.oldest_event_at).is_none_or(|time| time.elapsed() < MAX_EVENT_AGE)
     }
@@ -103,7 +103,7 @@ impl Exchange {
     pub fn take_events(&self) -> Vec<Event> {
         let mut state = self.state.lock();
         state.check_thread();
-        if !state.has_room_for_events() {
+        if !state.has_event_capacity() {
             self.changed.notify_all();
         }
         (state.event_bytes, state.oldest_event_at) = (0, None);
@@ -147,9 +147,9 @@ impl Exchange {
     fn drive_lane(&self, lane: &mut Lane, state: &mut MutexGuard<'_, State>) {
         let (mut events, mut read_at) = (Vec::new(), Instant::now());
         loop {
-            let (calls, has_room) = (mem::take(&mut state.calls), state.has_room_for_events());
+            let (calls, has_capacity) = (mem::take(&mut state.calls), state.has_event_capacity());
             let is_ending = !state.is_delegated || state.is_closed;
-            let may_read = has_room && !is_ending && Instant::now() >= read_at;
+            let may_read = has_capacity && !is_ending && Instant::now() >= read_at;
             state.is_polling = may_read;
             if may_read || !calls.is_empty() {
                 MutexGuard::unlocked(state, || {
@@ -161,7 +161,7 @@ impl Exchange {
                 state.is_polling = false;
             } else if is_ending {
                 return;
-            } else if has_room {
+            } else if has_capacity {
                 self.changed.wait_until(state, read_at);
             } else {
                 self.changed.wait(state);

@@ -343,14 +343,16 @@ fn handshakes_of_strangers_use_only_the_descriptors_that_the_peers_leave() {
     drop(network.take_node(1));
 
     let reserved = [1; 3].map(|host| open_idle_connection(host, address));
-    let strangers = Vec::from_iter((2..202).map(|host| open_idle_connection(host, address)));
-    network.wait_until(|_| count_open_connections(&strangers) == SPARE_COUNT);
+    let unauthenticated_connections =
+        Vec::from_iter((2..202).map(|host| open_idle_connection(host, address)));
+    network.wait_until(|_| count_open_connections(&unauthenticated_connections) == SPARE_COUNT);
     assert_eq!(count_open_connections(&reserved), reserved.len());
     drop(reserved);
     network.start_node(1);
     network.wait_for_mesh();
 
     network.get_node(0).transport.set_peers(all_peers);
-    network
-        .wait_until(|_| count_open_connections(&strangers) == SPARE_COUNT - DESCRIPTORS_PER_PEER);
+    network.wait_until(|_| {
+        count_open_connections(&unauthenticated_connections) == SPARE_COUNT - DESCRIPTORS_PER_PEER
+    });
 }

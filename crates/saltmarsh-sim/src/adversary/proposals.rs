@@ -186,8 +186,15 @@ impl Adversary {
             (latest, earlier @ [_, ..]) if self.draw_behavior(cluster, Behavior::Fork) => {
                 // Sometimes `parent_view` is false, so that no view appears to be skipped.
                 let &(parent_view, digest) = earlier.choose(&mut self.random)?;
-                let is_concealed = self.random.random_ratio(1, 4);
-                Some((if is_concealed { latest.0 } else { parent_view }, digest))
+                let hides_parent_view = self.random.random_ratio(1, 4);
+                Some((
+                    if hides_parent_view {
+                        latest.0
+                    } else {
+                        parent_view
+                    },
+                    digest,
+                ))
             }
             (latest, _) => Some(*latest),
         }

@@ -129,7 +129,7 @@ impl Run {
                 if is_crossing(&current_peers, envelope) {
                     FilterAction::Drop
                 } else if byzantine_peers.contains(&envelope.sender) {
-                    conceal_progress(envelope)
+                    hide_progress(envelope)
                 } else {
                     FilterAction::Deliver
                 }
@@ -195,7 +195,7 @@ fn damage_file(
 }
 
 /// Passes only advertisements and recovery answers, and makes them claim the first view.
-fn conceal_progress(envelope: &Envelope) -> FilterAction {
+fn hide_progress(envelope: &Envelope) -> FilterAction {
     match envelope.payload.message.clone() {
         Some(mut message)
             if matches!(message.body, Body::RecoveryResponse { .. } | Body::Status) =>

@@ -21,7 +21,7 @@ fn run_scenario(arguments: &str) -> ScenarioReport {
 
 /// The faulty validators suspect and nullify every honest leader, so each honest vote is needed.
 #[test]
-fn accused_honest_leader_keeps_its_term_while_one_voter_pauses() {
+fn suspected_honest_leader_keeps_its_term_while_one_voter_pauses() {
     for interval_ms in [400, 50] {
         let report = run_scenario(&format!(
             "nullify --block-interval-ms {interval_ms} --term-duration-ms 10000 \
@@ -40,7 +40,7 @@ fn accused_honest_leader_keeps_its_term_while_one_voter_pauses() {
 }
 
 #[test]
-fn accused_honest_leader_keeps_its_term_while_one_voter_loses_packets() {
+fn suspected_honest_leader_keeps_its_term_while_one_voter_loses_packets() {
     let reports = (0..4).map(|seed| {
         run_scenario(&format!(
             "nullify --voter-loss-percent 5 --duration-s 30 --seed {seed}"

@@ -116,7 +116,7 @@ fn refuses_a_wrong_directory_or_network() {
 }
 
 #[test]
-fn refuses_an_unsupported_protocol_version_without_accusing_its_quorum() {
+fn refuses_an_unsupported_protocol_version_without_reporting_its_quorum_as_faulty() {
     let workspace = Workspace::new();
     let mut writer = write_history(&workspace, 2);
     let version = ProtocolVersion(ProtocolVersion::LATEST.0 + 1);

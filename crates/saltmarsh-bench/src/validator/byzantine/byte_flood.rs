@@ -89,9 +89,9 @@ impl Adversary {
         }
         let mut size_bytes = 0;
         let batches = block.batches.iter().cycle().take_while(|batch| {
-            let has_room = size_bytes < MESSAGE_BYTES;
+            let has_capacity = size_bytes < MESSAGE_BYTES;
             size_bytes += batch.encoding().len();
-            has_room
+            has_capacity
         });
         let message = RelayMessage::Shared(batches.cloned().collect());
         self.fill_sockets(lane, &message.to_bytes());

@@ -121,8 +121,8 @@ impl ReadCredit {
         balance.wake_reader();
     }
 
-    /// Lets the next `body_bytes` be read in pieces as large as the credit, because
-    /// the library passes on only one piece of an HTTP/1.1 body per round of the runtime.
+    /// Lets the next `body_bytes` be read in chunks as large as the credit, because
+    /// the library passes on only one chunk of an HTTP/1.1 body per round of the runtime.
     pub fn expect_body(&self, body_bytes: usize) {
         self.balance.lock().body_bytes = body_bytes;
     }
@@ -280,7 +280,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             self.body_read_duration = Duration::ZERO;
         }
         let mut balance = self.credit.balance.lock();
-        // The time between the pieces of a body is that of other tasks.
+        // The time between the chunks of a body is that of other tasks.
         let is_timed = balance.body_bytes == 0;
         if has_slow_body
             || is_timed && burst_started_at.is_some_and(|time| now - time > MAX_TURN_DURATION)
@@ -406,15 +406,15 @@ mod tests {
     async fn body_gets_its_whole_credit_but_no_more_while_other_tasks_run() {
         let credit = ReadCredit::new();
         let mut stream = MeteredStream::new(repeat(0), credit.clone());
-        let mut read_piece = || {
+        let mut read_chunk = || {
             std::thread::sleep(2 * MAX_TURN_DURATION);
             let result = stream.read(&mut [0; 10 << 10]).now_or_never();
             result.map(Result::unwrap)
         };
-        assert_eq!(read_piece(), Some(MAX_READ_BYTES));
+        assert_eq!(read_chunk(), Some(MAX_READ_BYTES));
         credit.remove_anonymous_budget();
         credit.expect_body(1 << 20);
-        let sizes = [(); 3].map(|()| read_piece());
+        let sizes = [(); 3].map(|()| read_chunk());
         assert_eq!(
             sizes,
             [Some(10 << 10), Some((6 << 10) - MAX_READ_BYTES), None]

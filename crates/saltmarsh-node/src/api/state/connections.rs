@@ -400,11 +400,11 @@ mod tests {
                 connection
             };
             let _connections: Vec<_> = (0..16).map(|index| connect(index / 4)).collect();
-            let newcomer = connect(4);
+            let new_connection = connect(4);
             for _ in 0..32 {
                 admit_address(&table, "192.0.2.1").unwrap();
             }
-            assert!(!is_evicted(&newcomer));
+            assert!(!is_evicted(&new_connection));
             let registry = table.registry.lock();
             let mut counts = Vec::from_iter(registry.protected_counts.values().copied());
             counts.sort_unstable();

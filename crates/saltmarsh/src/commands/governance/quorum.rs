@@ -38,37 +38,37 @@ pub async fn check_next_quorum(
     loop {
         let responses = collect_responses(client).await;
         let describe_member = async |member: &Validator| {
-            let obstacle = match current.find_member(member.id) {
-                Some(entry) => find_obstacle(entry, member, next, &responses)?,
+            let voting_error = match current.find_member(member.id) {
+                Some(entry) => find_voting_error(entry, member, next, &responses)?,
                 None => {
                     let identity = fetch_identity(connection, member).await;
                     let epoch = identity
                         .as_ref()
                         .and_then(|identity| identity.initial_peer_epoch);
                     let known_set = epoch.and_then(|epoch| chain.get_validator_set(epoch));
-                    find_candidate_obstacle(member, next, identity)
-                        .or_else(|| find_peer_obstacle(known_set?, current, next, &responses))?
+                    find_candidate_error(member, next, identity)
+                        .or_else(|| find_peer_error(known_set?, current, next, &responses))?
                 }
             };
             Some(format!(
-                "validator {} ({:?}) {obstacle}",
+                "validator {} ({:?}) {voting_error}",
                 member.id, member.name
             ))
         };
-        let obstacles = join_all(next.members().iter().map(describe_member)).await;
-        let obstacles: Vec<_> = obstacles.into_iter().flatten().collect();
-        let voter_count = next.validator_count() - obstacles.len();
+        let voting_errors = join_all(next.members().iter().map(describe_member)).await;
+        let voting_errors: Vec<_> = voting_errors.into_iter().flatten().collect();
+        let voter_count = next.validator_count() - voting_errors.len();
         if voter_count >= quorum {
-            obstacles
+            voting_errors
                 .iter()
-                .for_each(|obstacle| print_diagnostic!("warning: {obstacle}"));
+                .for_each(|voting_error| print_diagnostic!("warning: {voting_error}"));
             return Ok(());
         }
         if Instant::now() >= deadline {
             bail!(
                 "the change was not submitted, because it would stop finality: {voter_count} of the next {} validators could vote, and the quorum is {quorum}\n  {}\nResolve that first, or pass --allow-stall",
                 next.validator_count(),
-                obstacles.join("\n  ")
+                voting_errors.join("\n  ")
             );
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -108,7 +108,7 @@ fn supports_protocol(versions: VersionRange, next: &ValidatorSet) -> bool {
 }
 
 /// Returns why the process with `identity` cannot vote as the new member `candidate` of `next`.
-fn find_candidate_obstacle(
+fn find_candidate_error(
     candidate: &Validator,
     next: &ValidatorSet,
     identity: Option<IdentityResponse>,
@@ -140,7 +140,7 @@ fn find_candidate_obstacle(
 
 /// A new member whose peers are those of `known_set` learns of its admission only from a running
 /// validator that still has its transport key of that set.
-fn find_peer_obstacle(
+fn find_peer_error(
     known_set: &ValidatorSet,
     current: &ValidatorSet,
     next: &ValidatorSet,
@@ -161,7 +161,7 @@ fn find_peer_obstacle(
 }
 
 /// Returns why `member` of the next set, which is `current_entry` now, may be unable to vote.
-fn find_obstacle(
+fn find_voting_error(
     current_entry: &Validator,
     member: &Validator,
     next: &ValidatorSet,
@@ -200,7 +200,7 @@ mod tests {
     fn candidate_must_match_in_every_field_of_its_identity() {
         let network = TestNetwork::new(&TestConfig::default());
         let (next, candidate) = (network.validators(), &network.validators().members()[1]);
-        let find_obstacle = |edit_identity: fn(&mut IdentityResponse)| {
+        let find_voting_error = |edit_identity: fn(&mut IdentityResponse)| {
             let mut identity = IdentityResponse {
                 address_proof: None,
                 network_id: *next.network_id(),
@@ -214,17 +214,24 @@ mod tests {
                 },
             };
             edit_identity(&mut identity);
-            find_candidate_obstacle(candidate, next, Some(identity)).unwrap_or_default()
+            find_candidate_error(candidate, next, Some(identity)).unwrap_or_default()
         };
-        assert_eq!(find_obstacle(|_| {}), "");
-        assert!(find_obstacle(|identity| identity.network_id.0.0[0] ^= 1).contains("genesis_file"));
-        assert!(find_obstacle(|identity| identity.validator.0 += 1).contains("validator_id"));
-        assert!(find_obstacle(|identity| identity.key_digests[0].0[0] ^= 1).contains("keys"));
-        assert!(find_obstacle(|identity| identity.key_digests[1].0[0] ^= 1).contains("keys"));
-        assert!(find_obstacle(|identity| identity.protocol_versions.max -= 1).contains("release"));
+        assert_eq!(find_voting_error(|_| {}), "");
         assert!(
-            find_obstacle(|identity| identity.is_wal_lost = Some(true)).contains("without the WAL")
+            find_voting_error(|identity| identity.network_id.0.0[0] ^= 1).contains("genesis_file")
         );
-        assert!(find_obstacle(|identity| identity.is_wal_lost = None).contains("does not report"));
+        assert!(find_voting_error(|identity| identity.validator.0 += 1).contains("validator_id"));
+        assert!(find_voting_error(|identity| identity.key_digests[0].0[0] ^= 1).contains("keys"));
+        assert!(find_voting_error(|identity| identity.key_digests[1].0[0] ^= 1).contains("keys"));
+        assert!(
+            find_voting_error(|identity| identity.protocol_versions.max -= 1).contains("release")
+        );
+        assert!(
+            find_voting_error(|identity| identity.is_wal_lost = Some(true))
+                .contains("without the WAL")
+        );
+        assert!(
+            find_voting_error(|identity| identity.is_wal_lost = None).contains("does not report")
+        );
     }
 }

@@ -165,7 +165,7 @@ async fn an_invalid_hold_fails_alone() {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_closing_resolution_in_the_own_feed_ends_a_hold() {
     let network = Network::start(1);
-    let [payer, stranger, payee] = [0, 1, 2].map(|id| load_participant(&network, id));
+    let [payer, third_party, payee] = [0, 1, 2].map(|id| load_participant(&network, id));
     let held = payer
         .send_hold(build_payment(0).into(), LONG_TIMEOUT)
         .await
@@ -175,7 +175,7 @@ async fn only_a_closing_resolution_in_the_own_feed_ends_a_hold() {
     assert_eq!(payer.list_incoming_holds().await.unwrap().0, []);
     // Another feed lacks every resolution, which must not look like an expiry.
     assert_eq!(
-        stranger.wait_for_hold(cursor).await,
+        third_party.wait_for_hold(cursor).await,
         Err(ClientError::NoHold(cursor))
     );
     assert_eq!(
