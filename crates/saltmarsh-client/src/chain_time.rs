@@ -90,6 +90,8 @@ pub(crate) struct ChainTime {
     estimate: Mutex<Estimate>,
     /// Held during a refresh, so that concurrent callers share it.
     refresh_lock: tokio::sync::Mutex<()>,
+    /// The error of the last refresh, for the callers that never get the lock.
+    refresh_error: Mutex<Option<ClientError>>,
     refresher: BackgroundTask,
     /// The latest generated IDs that the client has not submitted.
     unsent_ids: Mutex<BTreeSet<BatchId>>,
@@ -202,8 +204,13 @@ impl Client {
             return Ok(());
         }
         let pool = &self.shared.dispatch.pool;
-        let _guard = guard.map_err(|_| pool.build_timeout_error(timeout, None))?;
-        Box::pin(self.unpin_validator().verify_latest_blocks()).await?;
+        let _guard = guard.map_err(|_| {
+            let error = chain_time.refresh_error.lock().clone();
+            error.unwrap_or_else(|| pool.build_timeout_error(timeout, None))
+        })?;
+        let result = Box::pin(self.unpin_validator().verify_latest_blocks()).await;
+        *chain_time.refresh_error.lock() = result.clone().err();
+        result?;
         if !self.has_recent_block() {
             // All the sources may be faulty.
             self.poll_validators().await;

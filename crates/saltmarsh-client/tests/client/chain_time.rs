@@ -91,3 +91,23 @@ async fn callers_that_wait_beyond_the_read_timeout_use_a_completed_refresh() {
     last.await.unwrap();
     delayed.await.unwrap();
 }
+
+#[tokio::test]
+async fn caller_that_waits_for_a_failing_refresh_gets_its_cause() {
+    let fixture = Fixture::start_with_parameters(&[0; 4], Default::default(), |options| {
+        options.read_timeout = std::time::Duration::from_secs(2);
+    })
+    .await;
+    fixture
+        .network
+        .set_behavior(0..4, Behavior::ForgeCertificate);
+    let client = &fixture.client;
+    let mut calls = [(); 3].map(|()| Box::pin(client.generate_batch_id()));
+    for call in &mut calls {
+        assert!(call.now_or_never().is_none());
+    }
+    // `delayed` gets the lock next, and is not polled.
+    let [refreshing, _delayed, last] = calls;
+    let expected = refreshing.await.unwrap_err().to_string();
+    assert_eq!(last.await.unwrap_err().to_string(), expected);
+}
