@@ -41,14 +41,6 @@ run_client() {
     (cd "$run_directory" && "$program" "$@" >> client.log 2>&1)
 }
 
-wait_until() {
-    local deadline_s=$((SECONDS + 120))
-    until "$@"; do
-        ((SECONDS < deadline_s)) || { echo "timeout: $*" >&2 && return 1; }
-        sleep 0.2
-    done
-}
-
 is_voting() {
     [[ $(curl --silent --max-time 5 --oauth2-bearer "$(< "$network/operator.token")" \
         "http://$address_prefix.1:$((base_port + 2 * $1 + 1))/v1/status") == *'"is_voting":true'* ]]
@@ -181,4 +173,5 @@ for ((round = 0; round < round_count; round++)); do
 done
 
 kill -0 "$adversary_pid"
+stop_recorder
 check_record "$honest_validators"

@@ -14,29 +14,9 @@ round_count=${2:-1}
 # shellcheck source=tools/guarantees/network.sh
 source tools/guarantees/network.sh
 
-# Waits until every validator is ready, then lets the load run without a fault.
-wait_until_ready() {
-    local deadline=$((SECONDS + 120))
-    until "$SALTMARSH" status --all --config "$network/client.toml" >"$run_directory/status" 2>&1; do
-        if ((SECONDS > deadline)); then
-            cat "$run_directory/status" >&2
-            return 1
-        fi
-        sleep 0.5
-    done
-    sleep 2
-}
-
 # Usage: list_validators FIRST COUNT
 list_validators() {
     seq "$1" $(($1 + $2 - 1)) | awk -v count="$validator_count" '{ print $1 % count }' | paste -s -d ,
-}
-
-# Restricts accounts that the witness pays often. Participant 0 owns the first 500.
-restrict_accounts() {
-    "$SALTMARSH" account set-status 1 closed --config "$network/client.toml"
-    "$SALTMARSH" account set-status 2 acceptance_required --config "$network/client.toml"
-    "$SALTMARSH" account freeze 3 --config "$network/authority.toml"
 }
 
 protocol_version=${PROTOCOL_VERSION:-5}
@@ -95,4 +75,5 @@ for ((round = 0; round < round_count; round++)); do
     wait_until_ready
 done
 
+stop_recorder
 check_record all

@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2034
-# A local network and its witness. check_guarantees.sh and check_combined_faults.sh source this file.
+# A local network and its witness. The check_*.sh scripts that inject faults source this file.
 
 seed=${1:-1}
 rate=${3:-2000}
@@ -16,6 +16,8 @@ export SALTMARSH=$binary_directory/saltmarsh
 run_directory=$(realpath -m "${RUN_DIRECTORY:-$(mktemp -d)}")
 mkdir -p "$run_directory"
 network=$run_directory/network
+# Background loops end once this file exists.
+stop_file=$run_directory/stop
 recorder_pid=
 adversary_pid=
 healed_options=()
@@ -29,7 +31,9 @@ clean_up() {
     local exit_code=$?
     [[ -z $recorder_pid ]] || kill -KILL "$recorder_pid" || true
     [[ -z $adversary_pid ]] || { kill -TERM "$adversary_pid" && wait "$adversary_pid"; } || true
+    touch "$stop_file"
     control_validators kill all
+    wait
     if ((exit_code == 0)); then
         [[ -n ${RUN_DIRECTORY:-} ]] || rm -rf "$run_directory"
     else
@@ -37,6 +41,34 @@ clean_up() {
     fi
 }
 trap clean_up EXIT
+
+wait_until() {
+    local deadline_s=$((SECONDS + 120))
+    until "$@"; do
+        ((SECONDS < deadline_s)) || { echo "timeout: $*" >&2 && return 1; }
+        sleep 0.2
+    done
+}
+
+# Waits until every validator is ready, then lets the load run without a fault.
+wait_until_ready() {
+    local deadline=$((SECONDS + 120))
+    until "$SALTMARSH" status --all --config "$network/client.toml" >"$run_directory/status" 2>&1; do
+        if ((SECONDS > deadline)); then
+            cat "$run_directory/status" >&2
+            return 1
+        fi
+        sleep 0.5
+    done
+    sleep 2
+}
+
+# Restricts accounts that the witness pays often. Participant 0 owns the first 500.
+restrict_accounts() {
+    "$SALTMARSH" account set-status 1 closed --config "$network/client.toml"
+    "$SALTMARSH" account set-status 2 acceptance_required --config "$network/client.toml"
+    "$SALTMARSH" account freeze 3 --config "$network/authority.toml"
+}
 
 # Makes the witness require that finality resumes from now on.
 record_healing() {
@@ -68,12 +100,15 @@ start_recorder() {
     recorder_pid=$!
 }
 
-# Usage: check_record HONEST_VALIDATORS
-check_record() {
+stop_recorder() {
     kill -TERM "$recorder_pid"
     wait "$recorder_pid"
     recorder_pid=
+}
+
+# Usage: check_record HONEST_VALIDATORS
+check_record() {
     control_validators status "$1"
     "$binary_directory/saltmarsh-witness" check "$network" --output-directory "$run_directory" --interval-s 10 \
-        "${healed_options[@]}"
+        "${healed_options[@]}" | tee "$run_directory/report.txt"
 }

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
 
+use crate::applications::Applications;
 use crate::format::Digest;
 use crate::format::batch::{BatchKey, Outcome, Transfer};
 use crate::format::proof::{AccountState, ClaimedReceipt};
@@ -46,6 +47,8 @@ pub enum BatchKind {
     Guarded,
     /// Belongs to a burst of the overloading participant.
     Overload,
+    /// One transfer with its own signature.
+    Single,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -199,6 +202,7 @@ pub enum Response {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Exchange {
+    /// Followers are numbered after the validators.
     pub validator: u32,
     pub start_us: u64,
     pub end_us: u64,
@@ -217,6 +221,19 @@ pub enum Event {
     Exchange(Box<Exchange>),
     End(RunEnd),
     Stream(StreamSummary),
+    ApiSession(ApiSessionProbe),
+}
+
+/// How a server answered the forbidden uses of an API session that it had just opened.
+///
+/// Each field is `None` without an answer, and otherwise tells whether the request succeeded.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ApiSessionProbe {
+    pub server: u32,
+    pub participant: u32,
+    pub accepts_repeated_signature: Option<bool>,
+    pub accepts_other_url: Option<bool>,
+    pub reveals_other_feed: Option<bool>,
 }
 
 /// One request to `/v1/batches/stream`. Each of its batches has an [`Exchange`].
@@ -232,7 +249,7 @@ pub struct StreamSummary {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct RunEnd {
     pub load_end_us: u64,
-    /// Batches that were never sent because too many were in flight.
+    /// Batches that were never sent because too many were unsigned or in flight.
     pub dropped_batch_count: u64,
 }
 
@@ -243,12 +260,14 @@ pub struct Record {
     /// Sorted by `end_us`.
     pub exchanges: Vec<Exchange>,
     pub streams: Vec<StreamSummary>,
+    pub api_sessions: Vec<ApiSessionProbe>,
+    pub applications: Applications,
     /// Absent if the recorder was killed or still runs.
     pub end: Option<RunEnd>,
 }
 
 impl Record {
-    /// Reads the complete events of the file at `path`.
+    /// Reads the complete events of the file at `path`, and the directory `applications` beside it.
     pub fn load(path: &Path) -> Result<Self> {
         let describe_error = || format!("cannot read the record {}", path.display());
         let mut reader = BufReader::new(File::open(path).with_context(describe_error)?);
@@ -258,6 +277,8 @@ impl Record {
             batches: Vec::new(),
             exchanges: Vec::new(),
             streams: Vec::new(),
+            api_sessions: Vec::new(),
+            applications: Applications::load(&path.with_file_name("applications"))?,
             end: None,
         };
         while record.end.is_none() {
@@ -265,6 +286,7 @@ impl Record {
                 Ok(Event::Batch(batch)) => record.batches.push(batch),
                 Ok(Event::Exchange(exchange)) => record.exchanges.push(*exchange),
                 Ok(Event::Stream(stream)) => record.streams.push(stream),
+                Ok(Event::ApiSession(probe)) => record.api_sessions.push(probe),
                 Ok(Event::End(end)) => record.end = Some(end),
                 Err(_) if reader.fill_buf()?.is_empty() => break,
                 Err(error) => return Err(error).with_context(describe_error),
@@ -277,6 +299,7 @@ impl Record {
     }
 }
 
+#[derive(Clone, PartialEq)]
 pub struct FeedEntry {
     pub cursor: Cursor,
     pub timestamp_ms: u64,

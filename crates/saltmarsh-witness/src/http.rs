@@ -35,8 +35,11 @@ pub enum Lane {
     Download,
     /// A download that asks for the binary form of a JSON response.
     BinaryDownload,
+    /// An interactive request with a JSON body.
+    Json,
 }
 
+#[derive(Clone)]
 pub struct Endpoint {
     pub url: String,
     pub token: Option<String>,
@@ -54,10 +57,7 @@ impl Endpoint {
     fn build_request(&self, client: &Client, path: &str, body: Option<Body>) -> RequestBuilder {
         let url = format!("{}{path}", self.url.trim_end_matches('/'));
         let mut request = match body {
-            Some(body) => client
-                .post(url)
-                .header("content-type", "application/octet-stream")
-                .body(body),
+            Some(body) => client.post(url).body(body),
             None => client.get(url),
         };
         if let Some(token) = &self.token {
@@ -70,6 +70,7 @@ impl Endpoint {
     pub async fn open_stream(&self, path: &str, body: Body) -> Result<Response> {
         let request = self
             .build_request(&self.interactive_client, path, Some(body))
+            .header("content-type", "application/octet-stream")
             .header("saltmarsh-certificate-session", rand::random::<u64>());
         Ok(timeout(INTERACTIVE_HEAD_TIMEOUT, request.send()).await??)
     }
@@ -82,15 +83,19 @@ impl Endpoint {
         body: Option<Bytes>,
     ) -> Result<HttpResponse> {
         let (client, head_timeout) = match lane {
-            Lane::Interactive => (&self.interactive_client, INTERACTIVE_HEAD_TIMEOUT),
+            Lane::Interactive | Lane::Json => (&self.interactive_client, INTERACTIVE_HEAD_TIMEOUT),
             Lane::Download | Lane::BinaryDownload => {
                 (&self.download_client, Duration::from_secs(5))
             }
         };
-        let mut request = self.build_request(client, path, body.map(Body::from));
-        if matches!(lane, Lane::BinaryDownload) {
-            request = request.header("accept", "application/octet-stream");
-        }
+        let has_body = body.is_some();
+        let request = self.build_request(client, path, body.map(Body::from));
+        let request = match lane {
+            Lane::BinaryDownload => request.header("accept", "application/octet-stream"),
+            Lane::Json => request.header("content-type", "application/json"),
+            _ if has_body => request.header("content-type", "application/octet-stream"),
+            _ => request,
+        };
         let mut response = timeout(head_timeout, request.send()).await??;
         let head_height = response
             .headers()

@@ -3,6 +3,7 @@
 //! The crate uses only the HTTP API and the documented formats, and shares no code with the
 //! validators, so that a bug in their encoding, proofs or ledger cannot confirm itself.
 
+pub mod applications;
 pub mod check;
 pub mod event;
 pub mod format;

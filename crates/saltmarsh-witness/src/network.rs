@@ -16,6 +16,14 @@ struct ClientConfig {
     ca_file: Option<PathBuf>,
     #[serde(default)]
     endpoint: Vec<EndpointConfig>,
+    #[serde(default)]
+    follower: Vec<FollowerConfig>,
+}
+
+#[derive(Deserialize)]
+struct FollowerConfig {
+    url: String,
+    token_file: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -45,7 +53,7 @@ pub fn load_genesis(network_directory: &Path) -> Result<Genesis> {
 pub struct Network {
     directory: PathBuf,
     pub genesis: Genesis,
-    /// The members of genesis, indexed by ID.
+    /// The members of genesis, indexed by ID, and then the followers of `client.toml`.
     pub endpoints: Vec<Endpoint>,
     /// Verified sets, indexed by epoch.
     validator_sets: Mutex<Vec<Arc<ValidatorSet>>>,
@@ -79,6 +87,13 @@ impl Network {
                 download_client: download_client.clone(),
             });
         }
+        for follower in &config.follower {
+            endpoints.push(Endpoint {
+                url: follower.url.clone(),
+                token: read_optional_file(follower.token_file.as_ref())?,
+                ..endpoints[0].clone()
+            });
+        }
         let validator_sets = Mutex::new(vec![Arc::new(genesis.build_validator_set())]);
         Ok(Self {
             directory: directory.to_owned(),
@@ -86,6 +101,10 @@ impl Network {
             endpoints,
             validator_sets,
         })
+    }
+
+    pub fn is_follower(&self, server: u32) -> bool {
+        server as usize >= self.genesis.validators.len()
     }
 
     pub fn read_participant_key(&self, participant: u32) -> Result<Vec<u8>> {

@@ -81,6 +81,18 @@ pub fn check_answers(record: &Record, ledger: &Ledger, report: &mut Report) {
             || format!("validator {validator}, invalid stream: {problem:?}"),
         );
     }
+    for probe in &record.api_sessions {
+        let results = [
+            probe.accepts_repeated_signature,
+            probe.accepts_other_url,
+            probe.reveals_other_feed,
+        ];
+        if !record.info.byzantine_validators.contains(&probe.server) {
+            for is_accepted in results.into_iter().flatten() {
+                report.check_condition(Promise::ApiSessions, !is_accepted, || format!("{probe:?}"));
+            }
+        }
+    }
     // An incomplete record lacks the last batches that were sent.
     if record.end.is_some() {
         let mut executed: Vec<_> = ledger

@@ -147,7 +147,7 @@ pub fn check_gaps(
     }
 }
 
-/// Checks that the drain period resolved every batch, and that every expected validator rejoined.
+/// Checks that the drain period resolved every batch, and that every expected server rejoined.
 pub fn check_drain(
     record: &Record,
     gaps: &[Gap],
@@ -214,6 +214,16 @@ pub fn check_drain(
     }) {
         let height = voting_heights.get(&validator);
         report.check_condition(Promise::Liveness, height > Some(&load_end_height), || format!("validator {validator} last voted at height {height:?}; the load ended at height {load_end_height}"));
+    }
+    let mut follower_heights = BTreeMap::new();
+    for exchange in &record.exchanges {
+        if exchange.validator as usize >= validator_count {
+            let height = follower_heights.entry(exchange.validator).or_default();
+            *height = exchange.finalized_height.max(*height);
+        }
+    }
+    for (follower, height) in follower_heights {
+        report.check_condition(Promise::Liveness, height > Some(load_end_height), || format!("follower {follower} last served height {height:?}; the load ended at height {load_end_height}"));
     }
     first_available_heights.retain(|_, height| *height > 1);
     if !first_available_heights.is_empty() {

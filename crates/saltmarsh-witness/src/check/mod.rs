@@ -1,6 +1,7 @@
 //! Checks a record against the final ledger and each promise of `docs/guarantees.md`.
 
 mod answers;
+pub mod applications;
 mod authority_record;
 pub mod download;
 mod feeds;
@@ -59,11 +60,17 @@ pub fn check_record(
         record.info.seed,
         record.exchanges.len()
     ));
-    let mut ledger = Ledger::new(genesis, Queries::new(&record.exchanges));
+    let mut queries = Queries::new(&record.exchanges);
+    let participants = record.applications.list_participants();
+    queries.feeds = participants
+        .map(|participant| (participant, Vec::new()))
+        .collect();
+    let mut ledger = Ledger::new(genesis, queries);
     ledger
         .replay_file(ledger_file, &mut report)
         .context("cannot replay the downloaded ledger")?;
     answers::check_answers(record, &ledger, &mut report);
+    applications::check_applications(&record.applications, &ledger.queries.feeds, &mut report);
 
     let gaps = liveness::list_gaps(record);
     report
@@ -92,7 +99,7 @@ pub fn check_record(
             );
             if end.dropped_batch_count > 0 {
                 report.notes.push(format!(
-                    "{} batches were not sent because too many were in flight",
+                    "{} batches were not sent because too many were unsigned or in flight",
                     end.dropped_batch_count
                 ));
             }

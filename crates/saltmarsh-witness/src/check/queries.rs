@@ -55,6 +55,8 @@ pub struct Queries {
     pub accounts: BTreeMap<(u64, u32), Option<ExpectedAccount>>,
     /// The entries of each page whose range the ledger covers, by exchange index.
     pub pages: HashMap<usize, EntryHasher>,
+    /// The participants whose proven feeds the replay keeps in full.
+    pub feeds: BTreeMap<u32, Vec<FeedEntry>>,
     /// By the first height of their range.
     waiting_pages: BTreeMap<u64, Vec<Page>>,
     open_pages: Vec<Page>,
@@ -157,6 +159,11 @@ impl Queries {
                 .get_owner(account)
                 .zip(accounts.get_balance(account))
                 .map(|(owner, balance)| (owner, balance, accounts.get_held_amount(account)));
+        }
+        for (&participant, feed) in &mut self.feeds {
+            let filter = PageFilter::ProvenFeed(participant);
+            let is_included = |entry: &&FeedEntry| filter.matches_entry(accounts, entry);
+            feed.extend(entries.iter().filter(is_included).cloned());
         }
         self.open_pages
             .extend(self.waiting_pages.remove(&height).unwrap_or_default());

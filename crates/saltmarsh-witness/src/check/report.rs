@@ -16,6 +16,8 @@ pub enum Promise {
     Statuses,
     Feed,
     SingleVotes,
+    ApiSessions,
+    Payments,
 }
 
 const TITLES: [(Promise, &str); 9] = [
@@ -34,6 +36,12 @@ const TITLES: [(Promise, &str); 9] = [
     (Promise::Statuses, "P7 batch statuses and errors are true"),
     (Promise::Feed, "P8 feeds and statements are exact"),
     (Promise::SingleVotes, "P9 no honest validator equivocates"),
+];
+
+/// These have a verdict only if the record has API sessions or applications.
+const CLIENT_TITLES: [(Promise, &str); 2] = [
+    (Promise::ApiSessions, "API sessions are confined"),
+    (Promise::Payments, "outbox and payment files pay once"),
 ];
 
 #[derive(Default)]
@@ -82,14 +90,19 @@ impl Report {
     }
 
     pub fn has_untested_promise(&self) -> bool {
-        self.verdicts.len() < TITLES.len()
+        TITLES
+            .iter()
+            .any(|(promise, _)| !self.verdicts.contains_key(promise))
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         writeln!(formatter, "{}\n", self.notes.join("\n"))?;
-        for (promise, title) in TITLES {
+        let client_titles = CLIENT_TITLES
+            .into_iter()
+            .filter(|(promise, _)| self.verdicts.contains_key(promise));
+        for (promise, title) in TITLES.into_iter().chain(client_titles) {
             let Some(Verdict {
                 check_count,
                 violation_count,

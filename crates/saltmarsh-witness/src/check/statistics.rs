@@ -67,7 +67,15 @@ pub fn describe_coverage(record: &Record, ledger: &Ledger) -> Vec<String> {
     {
         *frame_counts.entry(name).or_default() += count;
     }
-    vec![
+    let single_rate = record.end.zip(batch_counts.get(&BatchKind::Single));
+    let single_rate = single_rate.map(|(end, (executed_count, _))| {
+        let load_s = end.load_end_us as f64 / 1e6;
+        let rate = *executed_count as f64 / load_s;
+        format!(
+            "{rate:.0} singly signed transfers executed per second of the load of {load_s:.0} s"
+        )
+    });
+    let notes = [
         format!("batches (executed, built): {batch_counts:?}"),
         format!("responses: {response_counts:?}"),
         format!("errors: {error_counts:?}"),
@@ -75,7 +83,8 @@ pub fn describe_coverage(record: &Record, ledger: &Ledger) -> Vec<String> {
             "frames of {} streams: {frame_counts:?}",
             record.streams.len()
         ),
-    ]
+    ];
+    notes.into_iter().chain(single_rate).collect()
 }
 
 #[derive(Default)]
@@ -106,7 +115,7 @@ impl Interval {
     }
 }
 
-/// Tabulates the transfers of ordinary and duplicated batches by their scheduled time, from which
+/// Tabulates the transfers of ordinary, single and duplicated batches by their scheduled time, from which
 /// latency runs to the first `final` response. The overloading participant is excluded.
 pub fn describe_latency(record: &Record, gaps: &[Gap], interval_s: u32) -> Vec<String> {
     let mut acknowledgement_times = HashMap::new();
@@ -135,7 +144,7 @@ pub fn describe_latency(record: &Record, gaps: &[Gap], interval_s: u32) -> Vec<S
         .map(|batch| batch.key.participant);
     for batch in record.batches.iter().filter(|batch| {
         Some(batch.key.participant) != overloading_participant
-            && (batch.kind == BatchKind::Ordinary
+            && (matches!(batch.kind, BatchKind::Ordinary | BatchKind::Single)
                 || (batch.kind == BatchKind::Duplicated && counted_keys.insert(batch.key)))
     }) {
         for interval in [

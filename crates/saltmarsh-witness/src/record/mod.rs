@@ -3,11 +3,12 @@
 //! A run has a load period and then a drain period, which ends when every batch is resolved and
 //! every expected validator votes at a height that became final after the last batch.
 
+mod api_sessions;
 mod guards;
 mod holds;
 mod ranges;
 mod reads;
-mod responses;
+pub(crate) mod responses;
 mod session;
 mod stream_request;
 mod stream_response;
@@ -66,6 +67,15 @@ pub struct RecordOptions {
     /// Further transfers per second that the last participant sends for 10 of every 30 s
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
     overload_rate: u32,
+    /// Further transfers per second, each with its own signature
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    single_rate: u32,
+    /// Participants, counted from the last, that are paid but sign nothing, so that applications can use them
+    #[arg(long, default_value_t = 0)]
+    application_participants: usize,
+    /// Send half of the requests about one participant in an API session of that participant
+    #[arg(long)]
+    api_sessions: bool,
     /// Random reads, proofs and resubmissions per second, besides status probes and feeds
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     reads_per_s: u32,
@@ -86,7 +96,7 @@ pub async fn record_run(
     record_path: &Path,
     options: RecordOptions,
 ) -> Result<()> {
-    let validator_count = network.endpoints.len() as u32;
+    let validator_count = network.genesis.validators.len() as u32;
     for validator in options.byzantine.0.iter().chain(&options.absent.0) {
         ensure!(
             *validator < validator_count,
@@ -107,6 +117,7 @@ pub async fn record_run(
         info.clone(),
         Instant::now(),
         sender,
+        &options,
     )?));
     let file = File::options()
         .write(true)
@@ -183,6 +194,8 @@ async fn run_periods(submitter: &Arc<Submitter>, options: &RecordOptions) -> Res
         () = submitter.generate_load(fork_rng(), LoadKind::Mixed, options.rate.into(), &dropped_batch_count) => {}
         () = submitter.generate_load(fork_rng(), LoadKind::Overload, options.overload_rate.into(), &dropped_batch_count),
             if options.overload_rate > 0 => {}
+        () = submitter.generate_load(fork_rng(), LoadKind::Singles, options.single_rate.into(), &dropped_batch_count),
+            if options.single_rate > 0 => {}
         () = sleep(Duration::from_secs(options.duration_s.into())) => {}
         _ = terminate_signal.recv() => {}
     }
@@ -218,7 +231,8 @@ async fn wait_until_drained(submitter: &Submitter) {
             .all(|(validator, health)| {
                 !session.is_honest(validator)
                     || session.info.absent_validators.contains(&validator)
-                    || (health.is_voting && health.height > last_height)
+                    || (health.height > last_height
+                        && (health.is_voting || session.network.is_follower(validator)))
             })
     })
     .await;
@@ -230,7 +244,7 @@ async fn print_progress(submitter: Arc<Submitter>) {
         sleep(Duration::from_secs(10)).await;
         let health = session.health.lock().clone();
         eprintln!(
-            "{:5} s: height {}, {} validators serving, {} voting, {} batches resolved, {} in flight",
+            "{:5} s: height {}, {} servers serving, {} voting, {} batches resolved, {} in flight",
             session.start.elapsed().as_secs(),
             session.get_max_height(),
             health.iter().filter(|health| health.is_serving).count(),

@@ -38,7 +38,7 @@ struct StatusJson {
     is_voting: bool,
     first_available_height: u64,
     finalized_digest: HexDigest,
-    connected_peers: Vec<u16>,
+    connected_peers: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -94,7 +94,7 @@ struct ExecutionJson {
 }
 
 #[derive(Deserialize)]
-struct EntryJson {
+pub struct EntryJson {
     cursor: String,
     timestamp_ms: u64,
     participant: u32,
@@ -148,16 +148,23 @@ pub async fn parse_response(
         Request::Statement { account, .. } => parse_statement(account, &from_slice(body)?)?,
         Request::Status => {
             let json: StatusJson = from_slice(body)?;
-            ensure!(
-                json.validator == validator,
-                "the status is that of validator {}",
-                json.validator
-            );
+            let peers: Vec<u16> = if session.network.is_follower(validator) {
+                ensure!(!json.is_voting, "a follower reports that it votes");
+                Vec::new()
+            } else {
+                ensure!(
+                    json.validator == validator,
+                    "the status is that of validator {}",
+                    json.validator
+                );
+                let peers = json.connected_peers.into_iter().map(u16::try_from);
+                peers.collect::<Result<_, _>>()?
+            };
             Response::Status {
                 is_voting: json.is_voting,
                 first_available_height: json.first_available_height,
                 digest: json.finalized_digest.0,
-                connected_peers: ValidatorBitmap::new(&json.connected_peers),
+                connected_peers: ValidatorBitmap::new(&peers),
             }
         }
         Request::Account(account) => {
@@ -418,7 +425,7 @@ fn parse_decision(entry: &EntryJson) -> Result<Option<Decision>> {
     }))
 }
 
-fn parse_entries(entries: &[EntryJson]) -> Result<Vec<FeedEntry>> {
+pub fn parse_entries(entries: &[EntryJson]) -> Result<Vec<FeedEntry>> {
     let parse_entry = |entry: &EntryJson| {
         Ok(FeedEntry {
             cursor: parse_cursor(&entry.cursor)?,

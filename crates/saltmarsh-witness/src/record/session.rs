@@ -15,6 +15,8 @@ use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
+use super::RecordOptions;
+use super::api_sessions::ApiSessions;
 use super::ranges::{ProvableBlocks, build_range_path};
 use super::responses::parse_response;
 use super::traffic::{Traffic, sample_zipf};
@@ -52,6 +54,7 @@ pub struct Session {
     /// Indexed by validator ID.
     pub health: Mutex<Vec<Health>>,
     pub provable_blocks: Mutex<Option<ProvableBlocks>>,
+    api_sessions: Option<ApiSessions>,
     max_height: AtomicU64,
     certified_headers: Mutex<BTreeMap<u64, Arc<tokio::sync::Mutex<Option<Header>>>>>,
     events: mpsc::Sender<Event>,
@@ -63,14 +66,16 @@ impl Session {
         info: RunInfo,
         start: Instant,
         events: mpsc::Sender<Event>,
+        options: &RecordOptions,
     ) -> Result<Self> {
         Ok(Self {
-            traffic: Traffic::new(&network, &info)?,
+            traffic: Traffic::new(&network, &info, options.application_participants)?,
             health: Mutex::new(vec![Health::default(); network.endpoints.len()]),
             network,
             info,
             start,
             provable_blocks: Mutex::default(),
+            api_sessions: options.api_sessions.then(ApiSessions::default),
             max_height: AtomicU64::new(0),
             certified_headers: Mutex::default(),
             events,
@@ -133,10 +138,17 @@ impl Session {
                 if path.contains('?') { '&' } else { '?' }
             );
         }
+        let api_session = match &self.api_sessions {
+            Some(sessions) => sessions.select_session(self, validator, request).await,
+            None => None,
+        };
+        let endpoint = api_session
+            .as_ref()
+            .map_or(&self.network.endpoints[validator as usize], |session| {
+                &session.endpoint
+            });
         let start_us = self.get_elapsed_us();
-        let result = self.network.endpoints[validator as usize]
-            .send_request(lane, &path, body)
-            .await;
+        let result = endpoint.send_request(lane, &path, body).await;
         let mut exchange = Exchange {
             validator,
             start_us,
@@ -155,6 +167,12 @@ impl Session {
                 parse_response(self, validator, request, &http.body)
                     .await
                     .unwrap_or_else(|error| Response::Invalid(format!("{error:#}")))
+            } else if let Some(session) = &api_session
+                && fields.code.as_deref() == Some("session_expired")
+            {
+                // A restart of the server ends its sessions.
+                session.is_expired.store(true, Ordering::Relaxed);
+                Response::Unanswered
             } else {
                 fields.code.map_or_else(
                     || Response::Invalid("the error response has no code".into()),

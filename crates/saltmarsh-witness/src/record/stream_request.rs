@@ -13,6 +13,7 @@ use tokio::time::{Duration, Instant, timeout_at};
 
 use super::session::Session;
 use super::stream_response::{StreamedBatch, read_stream};
+use crate::event::BatchKind;
 
 const BATCH_FRAME: u8 = 0;
 const PROBE_FRAME: u8 = 1;
@@ -77,12 +78,12 @@ impl RequestWriter {
     ) {
         let mut next_batch = Some(first_batch);
         while let Some(streamed) = next_batch {
-            let bytes = streamed.batch.bytes.clone();
+            let (bytes, kind) = (streamed.batch.bytes.clone(), streamed.batch.info.kind);
             if self.batch_sender.send(streamed).is_err() {
                 return;
             }
             self.write_frame(BATCH_FRAME, &bytes);
-            if rng.random_ratio(1, 4) {
+            if rng.random_ratio(1, if kind == BatchKind::Single { 400 } else { 4 }) {
                 self.write_frame(PROBE_FRAME, &[]);
             }
             if Instant::now() >= self.deadline {

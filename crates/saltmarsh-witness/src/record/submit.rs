@@ -20,8 +20,10 @@ use super::stream_response::StreamedBatch;
 use super::traffic::{LoadKind, SignedBatch, sample_rate_factor};
 use crate::event::{BatchInfo, BatchKind, BatchStatus, Event, Exchange, Request, Response};
 
-/// At 10,000 transfers per second, this covers a stall of more than three minutes.
-const MAX_IN_FLIGHT_BATCHES: usize = 50_000;
+/// At 25,000 singly signed transfers per second, this covers a stall of 20 s.
+const MAX_IN_FLIGHT_BATCHES: usize = 500_000;
+/// A recorder that lacks CPU time skips single transfers, instead of sending them with old IDs.
+const MAX_UNSIGNED_SINGLES: usize = 2000;
 const RECENT_BATCH_COUNT: usize = 256;
 const RESERVOIR_BATCH_COUNT: usize = 8192;
 
@@ -77,8 +79,12 @@ impl Submitter {
     ) {
         let mut time_s = self.session.start.elapsed().as_secs_f64();
         let (mut rate_factor, mut rate_change_s) = (1.0, time_s);
+        let signing_permits = Arc::new(Semaphore::new(match load {
+            LoadKind::Singles => MAX_UNSIGNED_SINGLES,
+            _ => MAX_IN_FLIGHT_BATCHES,
+        }));
         loop {
-            if time_s >= rate_change_s {
+            if time_s >= rate_change_s && load != LoadKind::Singles {
                 (rate_factor, rate_change_s) = (sample_rate_factor(&mut rng), time_s + 1.0);
             }
             time_s += rng.sample::<f64, _>(Exp1) * load.get_mean_batch_size()
@@ -88,17 +94,26 @@ impl Submitter {
                 continue;
             }
             let mut batch_rng = ChaCha8Rng::from_rng(&mut rng);
-            let Ok(permit) = Arc::clone(&self.in_flight_permits).try_acquire_owned() else {
+            let [Ok(permit), Ok(signing_permit)] = [&self.in_flight_permits, &signing_permits]
+                .map(|permits| Arc::clone(permits).try_acquire_owned())
+            else {
                 dropped_batch_count.fetch_add(1, Ordering::Relaxed);
                 continue;
             };
             let submitter = Arc::clone(self);
             tokio::spawn(async move {
-                let batches = submitter.session.traffic.build_batches(
-                    &mut batch_rng,
-                    load,
-                    (time_s * 1e6) as u64,
-                );
+                // On the runtime's threads, a backlog of signatures would delay every response.
+                let (sender, receiver) = oneshot::channel();
+                let session = Arc::clone(&submitter.session);
+                rayon::spawn(move || {
+                    let scheduled_us = (time_s * 1e6) as u64;
+                    let batches = session
+                        .traffic
+                        .build_batches(&mut batch_rng, load, scheduled_us);
+                    drop(signing_permit);
+                    let _ = sender.send((batches, batch_rng));
+                });
+                let (batches, mut batch_rng) = receiver.await.expect("a panic of the job aborts");
                 for batch in &batches {
                     submitter
                         .session
@@ -114,14 +129,18 @@ impl Submitter {
         }
     }
 
-    /// Uses a stream or a single request, with equal probability.
+    /// Uses a stream or a single request. Most singly signed transfers use a stream, as in the SDKs.
     pub async fn submit_batch(
         &self,
         validator: u32,
         batch: &SignedBatch,
         rng: &mut impl Rng,
     ) -> Exchange {
-        if rng.random() {
+        if rng.random_bool(if batch.info.kind == BatchKind::Single {
+            0.99
+        } else {
+            0.5
+        }) {
             let (result_sender, result) = oneshot::channel();
             let _ = self.stream_queues[validator as usize].send(StreamedBatch {
                 batch: batch.clone(),
@@ -133,14 +152,9 @@ impl Submitter {
             }
         }
         let BatchInfo { key, digest, .. } = batch.info;
-        self.session
-            .send_request(
-                validator,
-                Request::Submit { key, digest },
-                0,
-                Some(batch.bytes.clone()),
-            )
-            .await
+        let (request, body) = (Request::Submit { key, digest }, batch.bytes.clone());
+        // Inline, this future would enlarge every batch that waits in a stream.
+        Box::pin(self.session.send_request(validator, request, 0, Some(body))).await
     }
 
     /// Sends `batch` to one validator after another until its status is terminal.
@@ -153,9 +167,8 @@ impl Submitter {
         loop {
             let validator = self.session.select_validator(&mut rng).await;
             let exchange = if is_withheld {
-                self.session
-                    .send_request(validator, Request::BatchStatus { key, digest }, 0, None)
-                    .await
+                let request = Request::BatchStatus { key, digest };
+                Box::pin(self.session.send_request(validator, request, 0, None)).await
             } else {
                 self.submit_batch(validator, &batch, &mut rng).await
             };

@@ -34,6 +34,8 @@ pub enum LoadKind {
     Mixed,
     /// Bursts of large batches from the last participant.
     Overload,
+    /// Singly signed transfers, from all participants.
+    Singles,
 }
 
 impl LoadKind {
@@ -41,11 +43,12 @@ impl LoadKind {
         match self {
             Self::Mixed => MEAN_BATCH_SIZE,
             Self::Overload => OVERLOAD_BATCH_SIZE as f64,
+            Self::Singles => 1.0,
         }
     }
 
     pub fn is_active(self, time_s: f64) -> bool {
-        self == Self::Mixed || time_s as u64 % OVERLOAD_PERIOD_S >= OVERLOAD_PERIOD_S * 2 / 3
+        self != Self::Overload || time_s as u64 % OVERLOAD_PERIOD_S >= OVERLOAD_PERIOD_S * 2 / 3
     }
 }
 
@@ -109,7 +112,28 @@ pub struct SignedBatch {
 struct Signer {
     participant: u32,
     secret_key: Vec<u8>,
+    /// Decoded copies of `secret_key` that no thread is using.
+    idle_keys: Mutex<Vec<SigningKey512>>,
     accounts: Vec<u32>,
+}
+
+impl Signer {
+    fn sign_message(&self, message: &[u8]) -> [u8; FALCON_SIGNATURE_BYTES] {
+        let idle_key = self.idle_keys.lock().pop();
+        let mut key = idle_key
+            .or_else(|| SigningKey512::decode(&self.secret_key))
+            .expect("Traffic::new decoded the key");
+        let mut signature = [0; FALCON_SIGNATURE_BYTES];
+        key.sign(
+            &mut rand_core::OsRng,
+            &DOMAIN_NONE,
+            &HASH_ID_ORIGINAL_FALCON,
+            message,
+            &mut signature,
+        );
+        self.idle_keys.lock().push(key);
+        signature
+    }
 }
 
 pub struct Traffic {
@@ -121,6 +145,8 @@ pub struct Traffic {
     pub holds: Mutex<HoldTracker>,
     info: RunInfo,
     signers: Vec<Signer>,
+    /// Only this prefix of `signers` sends batches.
+    active_signer_count: usize,
     account_count: usize,
     max_initial_balance: u64,
     batch_ttl_ms: u64,
@@ -128,7 +154,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(network: &Network, info: &RunInfo) -> Result<Self> {
+    pub fn new(network: &Network, info: &RunInfo, application_count: usize) -> Result<Self> {
         let genesis = &network.genesis;
         let mut accounts_by_owner = BTreeMap::<u32, Vec<u32>>::new();
         for (account, range) in (0..).zip(genesis.list_accounts()) {
@@ -147,15 +173,22 @@ impl Traffic {
             signers.push(Signer {
                 participant,
                 secret_key,
+                idle_keys: Mutex::default(),
                 accounts,
             });
         }
+        ensure!(
+            application_count < signers.len(),
+            "--application-participants {application_count} is not below the {} owners of accounts",
+            signers.len()
+        );
         Ok(Self {
             has_version_3: genesis.protocol_version >= Some(3),
             has_version_5: genesis.protocol_version >= Some(5),
             guards: Mutex::default(),
             holds: Mutex::default(),
             info: info.clone(),
+            active_signer_count: signers.len() - application_count,
             signers,
             account_count: genesis.list_accounts().count(),
             max_initial_balance: genesis
@@ -170,7 +203,14 @@ impl Traffic {
     }
 
     fn sample_signer(&self, rng: &mut impl Rng) -> &Signer {
-        &self.signers[sample_zipf(rng, self.signers.len(), 1.0)]
+        &self.signers[sample_zipf(rng, self.active_signer_count, 1.0)]
+    }
+
+    /// Returns `None` if `participant` owns no account.
+    pub fn sign_message(&self, participant: u32, message: &[u8]) -> Option<Vec<u8>> {
+        let mut signers = self.signers.iter();
+        let signer = signers.find(|signer| signer.participant == participant)?;
+        Some(signer.sign_message(message).into())
     }
 
     pub fn sample_participant(&self, rng: &mut impl Rng) -> u32 {
@@ -178,7 +218,7 @@ impl Traffic {
     }
 
     pub fn sample_account(&self, rng: &mut impl Rng) -> u32 {
-        let accounts = &self.sample_signer(rng).accounts;
+        let accounts = &self.signers[sample_zipf(rng, self.signers.len(), 1.0)].accounts;
         accounts[sample_zipf(rng, accounts.len(), 1.0)]
     }
 
@@ -230,6 +270,7 @@ impl Traffic {
         let expiring_ms = now_ms - self.batch_ttl_ms;
         let (kind, time_ms) = match rng.random_range(0..1000) {
             _ if load == LoadKind::Overload => (BatchKind::Overload, now_ms),
+            _ if load == LoadKind::Singles => (BatchKind::Single, now_ms),
             0..15 => (BatchKind::Duplicated, now_ms),
             15..25 => (BatchKind::Conflicting, now_ms),
             25..29 => (BatchKind::InvalidSignature, now_ms),
@@ -247,7 +288,11 @@ impl Traffic {
         };
         let (signer, batch_size) = match load {
             LoadKind::Mixed => (self.sample_signer(rng), sample_batch_size(rng)),
-            LoadKind::Overload => (&self.signers[self.signers.len() - 1], OVERLOAD_BATCH_SIZE),
+            LoadKind::Overload => (
+                &self.signers[self.active_signer_count - 1],
+                OVERLOAD_BATCH_SIZE,
+            ),
+            LoadKind::Singles => (self.sample_signer(rng), 1),
         };
         let mut batch_id = uuid::Builder::from_unix_timestamp_millis(time_ms, &rng.random())
             .into_uuid()
@@ -292,16 +337,7 @@ impl Traffic {
         let sign_transfers = |transfers: &[Transfer]| {
             let mut bytes = encode_batch_body(key, guard, transfers);
             let digest = hash_batch_body(&encode_batch_body(key, None, transfers));
-            let mut signature = [0; FALCON_SIGNATURE_BYTES];
-            let mut signing_key =
-                SigningKey512::decode(&signer.secret_key).expect("Traffic::new decoded the key");
-            signing_key.sign(
-                &mut rand_core::OsRng,
-                &DOMAIN_NONE,
-                &HASH_ID_ORIGINAL_FALCON,
-                &build_batch_message(&network_id, &digest, guard),
-                &mut signature,
-            );
+            let signature = signer.sign_message(&build_batch_message(&network_id, &digest, guard));
             write_bytes(&mut bytes, &signature);
             SignedBatch {
                 info: BatchInfo {

@@ -25,14 +25,14 @@ use saltmarsh_witness::format::operation::{Authorization, Operation};
 use saltmarsh_witness::network::load_genesis;
 
 const LEDGER_FILE: &[u8] = include_bytes!("../data/ledger.bin");
-const OPTIONS: CheckOptions = CheckOptions {
+pub const OPTIONS: CheckOptions = CheckOptions {
     resume_timeout_s: 10,
     healed_at: Vec::new(),
     max_gap_s: None,
     interval_s: 30,
 };
 
-fn get_data_directory() -> PathBuf {
+pub fn get_data_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data")
 }
 
@@ -51,7 +51,7 @@ fn run_check(record: &Record, options: &CheckOptions) -> Report {
 }
 
 #[track_caller]
-fn assert_reported(report: &Report, promise: Promise, expected_text: &str) {
+pub fn assert_reported(report: &Report, promise: Promise, expected_text: &str) {
     assert!(
         report.has_violation()
             && report
@@ -93,6 +93,17 @@ fn replace_final_status(replacement: &BatchStatus) -> Record {
         => *status = replacement.clone())
 }
 
+pub fn decode_blocks(mut file: &[u8]) -> Vec<Block> {
+    <(Vec<Vec<u8>>, Vec<u8>)>::deserialize(&mut file).unwrap();
+    let mut blocks = Vec::new();
+    while !file.is_empty() {
+        blocks.push(
+            Reader::decode_all(&Vec::<u8>::deserialize(&mut file).unwrap(), Block::decode).unwrap(),
+        );
+    }
+    blocks
+}
+
 /// Replays the ledger after `change`, as if a quorum had certified the altered blocks.
 fn replay_altered_blocks(change: impl FnOnce(&mut [&mut Block])) -> Report {
     replay_with_version(None, change)
@@ -103,14 +114,7 @@ fn replay_with_version(
     protocol_version: Option<u16>,
     change: impl FnOnce(&mut [&mut Block]),
 ) -> Report {
-    let mut file = LEDGER_FILE;
-    <(Vec<Vec<u8>>, Vec<u8>)>::deserialize(&mut file).unwrap();
-    let mut blocks = Vec::new();
-    while !file.is_empty() {
-        blocks.push(
-            Reader::decode_all(&Vec::<u8>::deserialize(&mut file).unwrap(), Block::decode).unwrap(),
-        );
-    }
+    let mut blocks = decode_blocks(LEDGER_FILE);
     change(
         &mut blocks
             .iter_mut()
