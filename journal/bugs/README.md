@@ -158,6 +158,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A chained backup dropped intact blocks after read errors](read-errors-drop-previous-backup.md)
 - [The payment record reported reversed payments as settled](record-reports-reversed-payments.md)
 - [A `recover` step overwrote the loss time](recover-overwrites-loss-time.md)
+- [A payment that waited for the chain's time failed without a cause](refresh-error-without-cause.md)
 - [A payment was resumed after its terminal error](refused-payment-resumed.md)
 - [A file retried a row that it had reported as rejected](rejected-row-retried.md)
 - [`transfer` reported a rejection as already paid](rejection-reported-as-paid.md)
