@@ -155,7 +155,7 @@ def main() -> int:
     sources = mutate_sources([Edit(name, *edit) for name in table for edit in table[name]])
     if arguments.check:
         return 0
-    common_options = ["--unlimited-disk-loss"]
+    common_options = ["--unlimited-disk-loss", "--protocol-version", "3"]
     if arguments.threads:
         common_options += ["--threads", arguments.threads]
     searches = [[arguments.seeds, *common_options]]

@@ -120,6 +120,9 @@ impl fmt::Display for CampaignReport {
             if let Some(version) = self.options.protocol_version {
                 write!(formatter, " --protocol-version {version}")?;
             }
+            if self.options.has_holds {
+                write!(formatter, " --holds")?;
+            }
             if self.options.has_unlimited_disk_loss {
                 write!(formatter, " --unlimited-disk-loss")?;
             }

@@ -42,8 +42,8 @@ pub struct RunOptions {
     /// Lose any number of disks in every seed, not in one of 16. Many seeds then check only safety
     #[arg(long = "unlimited-disk-loss")]
     pub has_unlimited_disk_loss: bool,
-    /// Start with this protocol version, or upgrade from 4 to 5 [default: start with 1 or 3, and upgrade to 4]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=ProtocolVersion::LATEST.0.into()))]
+    /// 3: start with 1 or 3, and upgrade to 4. 4: start with 4. 5: start with 5, or upgrade from 4 [default: from the seed]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=ProtocolVersion::LATEST.0.into()))]
     pub protocol_version: Option<u16>,
     /// Also open and resolve holds, which need protocol version 5
     #[arg(long = "holds", requires = "protocol_version")]
@@ -120,7 +120,7 @@ struct Run {
 impl Run {
     fn new(seed: u64, options: &RunOptions) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let plan = Plan::draw_plan(&mut random, options);
+        let plan = Plan::draw_plan(seed, &mut random, options);
         let mut cluster = Cluster::new(plan.draw_config(&mut random, options));
         trace!(
             cluster,

@@ -34,6 +34,14 @@ const VALIDATOR_COUNT_WEIGHTS: [(usize, u32); 10] = [
     (13, 2),
 ];
 
+/// The values of `--protocol-version` and `--holds` that consecutive seeds take by default.
+const DEFAULT_PROTOCOLS: [(ProtocolVersion, bool); 4] = [
+    (ProtocolVersion::LATEST, true),
+    (ProtocolVersion::LATEST, false),
+    (ProtocolVersion::V4, false),
+    (ProtocolVersion::V3, false),
+];
+
 #[derive(Debug)]
 pub(super) struct Plan {
     pub validator_count: usize,
@@ -48,11 +56,17 @@ pub(super) struct Plan {
     pub has_unlimited_disk_loss: bool,
     /// The version that a protocol change proposes.
     pub protocol_version: ProtocolVersion,
+    /// Whether the genesis has protocol version 1 or 3.
+    pub has_early_genesis: bool,
     pub has_holds: bool,
 }
 
 impl Plan {
-    pub fn draw_plan(random: &mut ChaCha8Rng, options: &RunOptions) -> Self {
+    pub fn draw_plan(seed: u64, random: &mut ChaCha8Rng, options: &RunOptions) -> Self {
+        let (version, has_holds) = match options.protocol_version {
+            Some(version) => (ProtocolVersion(version), options.has_holds),
+            None => DEFAULT_PROTOCOLS[seed as usize % DEFAULT_PROTOCOLS.len()],
+        };
         let drawn_count = VALIDATOR_COUNT_WEIGHTS
             .choose_weighted(random, |entry| entry.1)
             .expect("the weights are positive")
@@ -100,10 +114,9 @@ impl Plan {
             twin_nodes,
             behaviors,
             has_unlimited_disk_loss: random.random_ratio(1, 16) || options.has_unlimited_disk_loss,
-            has_holds: options.has_holds,
-            protocol_version: options
-                .protocol_version
-                .map_or(ProtocolVersion::V4, ProtocolVersion),
+            protocol_version: version.max(ProtocolVersion::V4),
+            has_early_genesis: version < ProtocolVersion::V4,
+            has_holds,
         }
     }
 
@@ -131,7 +144,7 @@ impl Plan {
                 true => ProtocolVersion::V4,
                 false => self.protocol_version,
             };
-        } else if options.protocol_version.is_some() {
+        } else if !self.has_early_genesis {
             config.genesis.protocol_version = self.protocol_version;
         } else if random.random_ratio(1, 6) {
             config.genesis.protocol_version = ProtocolVersion::V1;

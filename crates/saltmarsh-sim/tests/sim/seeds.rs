@@ -8,6 +8,13 @@ use saltmarsh_types::Outcome;
 
 const MAX_THREAD_COUNT: usize = 8;
 
+fn build_options(protocol_version: u16) -> RunOptions {
+    RunOptions {
+        protocol_version: Some(protocol_version),
+        ..RunOptions::default()
+    }
+}
+
 fn run_campaign(seeds: Range<u64>, options: RunOptions) -> CampaignReport {
     let campaign = Campaign {
         seeds,
@@ -22,7 +29,7 @@ fn run_campaign(seeds: Range<u64>, options: RunOptions) -> CampaignReport {
 
 #[test]
 fn promises_hold_and_every_fault_and_path_occurs() {
-    let report = run_campaign(0..3000, RunOptions::default());
+    let report = run_campaign(0..3000, build_options(3));
     assert!(
         report.count_safety_only_seeds() * 20 < report.passed_count,
         "{report}"
@@ -34,10 +41,7 @@ fn promises_hold_and_every_fault_and_path_occurs() {
 
 #[test]
 fn promises_hold_from_a_genesis_of_protocol_version_4() {
-    let options = RunOptions {
-        protocol_version: Some(4),
-        ..RunOptions::default()
-    };
+    let options = build_options(4);
     let report = run_campaign(4000..4300, options);
     let seed_count = report.coverage["path/epoch_change_under_recent_protocol"];
     assert!(seed_count >= 20, "{report}");
@@ -45,10 +49,7 @@ fn promises_hold_from_a_genesis_of_protocol_version_4() {
 
 #[test]
 fn promises_hold_in_protocol_version_5_and_each_of_its_outcomes_occurs() {
-    let options = RunOptions {
-        protocol_version: Some(5),
-        ..RunOptions::default()
-    };
+    let options = build_options(5);
     run_campaign(7000..7250, options);
     let outcomes = Outcome::DeadlinePassed as usize..Outcome::Held as usize;
     assert_outcomes_occur(7250..7300, options, &Outcome::ALL[outcomes]);
@@ -57,12 +58,29 @@ fn promises_hold_in_protocol_version_5_and_each_of_its_outcomes_occurs() {
 #[test]
 fn promises_hold_with_holds_and_each_of_their_outcomes_occurs() {
     let options = RunOptions {
-        protocol_version: Some(5),
         has_holds: true,
-        ..RunOptions::default()
+        ..build_options(5)
     };
     run_campaign(8000..8080, options);
     assert_outcomes_occur(8080..8100, options, &Outcome::ALL[Outcome::Held as usize..]);
+}
+
+#[test]
+fn default_campaign_alternates_the_protocol_versions_and_holds() {
+    let with_holds = RunOptions {
+        has_holds: true,
+        ..build_options(5)
+    };
+    let cases = [
+        with_holds,
+        build_options(5),
+        build_options(4),
+        build_options(3),
+    ];
+    for (seed, options) in (8000..).zip(cases) {
+        let report = run_seed(seed, &RunOptions::default());
+        assert_eq!(report, run_seed(seed, &options), "seed {seed}");
+    }
 }
 
 fn assert_outcomes_occur(seeds: Range<u64>, options: RunOptions, outcomes: &[Outcome]) {
@@ -79,7 +97,7 @@ fn assert_outcomes_occur(seeds: Range<u64>, options: RunOptions, outcomes: &[Out
 fn promises_hold_with_any_number_of_lost_disks() {
     let options = RunOptions {
         has_unlimited_disk_loss: true,
-        ..RunOptions::default()
+        ..build_options(3)
     };
     run_campaign(3000..4000, options);
     let protocol_version = Some(5);
@@ -98,7 +116,7 @@ fn promises_hold_with_fewer_than_four_validators() {
         let options = RunOptions {
             validator_count: Some(validator_count),
             has_unlimited_disk_loss: true,
-            ..RunOptions::default()
+            ..build_options(3)
         };
         run_campaign(0..200, options);
         let protocol_version = Some(5);
@@ -130,7 +148,7 @@ fn equal_seeds_give_equal_traces() {
 fn damaged_disk_after_a_key_change_causes_no_second_ticket() {
     let options = RunOptions {
         has_unlimited_disk_loss: true,
-        ..RunOptions::default()
+        ..build_options(3)
     };
     for seed in [5822, 6095] {
         run_seed(seed, &options);
@@ -139,5 +157,5 @@ fn damaged_disk_after_a_key_change_causes_no_second_ticket() {
 
 #[test]
 fn validator_rejoins_after_a_restart_reversed_the_rotations_of_most_signers() {
-    run_seed(7_001_419, &RunOptions::default());
+    run_seed(7_001_419, &build_options(3));
 }
