@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use saltmarsh_fuzz::{batch, consensus, forward, proof, sync, wal};
+use saltmarsh_fuzz::{batch, consensus, forward, proof, stream, sync, wal};
 
 fn main() -> std::io::Result<()> {
     for (target, seeds) in [
@@ -11,6 +11,7 @@ fn main() -> std::io::Result<()> {
         ("consensus", consensus::build_seeds()),
         ("forward", forward::build_seeds()),
         ("proof", proof::build_seeds()),
+        ("stream", stream::build_seeds()),
         ("sync", sync::build_seeds()),
         ("wal", wal::build_seeds()),
     ] {

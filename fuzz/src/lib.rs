@@ -4,6 +4,7 @@ pub mod batch;
 pub mod consensus;
 pub mod forward;
 pub mod proof;
+pub mod stream;
 pub mod sync;
 pub mod wal;
 

@@ -104,7 +104,7 @@ fn check_against_history(verified: &VerifiedProof) {
 }
 
 /// Checks that an accepted range omits no receipt of [`RANGE_CHAIN`].
-fn check_range(proof: &RangeProof) {
+pub(crate) fn check_range(proof: &RangeProof) {
     let anchor = TrustAnchor::from_validator_set(RANGE_CHAIN.validators().clone());
     let Ok(range) = anchor.verify_range(proof) else {
         return;
@@ -116,7 +116,7 @@ fn check_range(proof: &RangeProof) {
 }
 
 /// Returns a proof of the first `receipt_count` receipts of `subject`, with a closing entry.
-fn build_range_seed(subject: RangeSubject, receipt_count: u16) -> Vec<u8> {
+pub(crate) fn build_range_seed(subject: RangeSubject, receipt_count: u16) -> Vec<u8> {
     let block = &RANGE_CHAIN.blocks[1];
     let receipts = Vec::from_iter((0..receipt_count).map(|position| (1, position.into())));
     let Proof {
