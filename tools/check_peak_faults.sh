@@ -44,7 +44,7 @@ chmod +x "$SALTMARSH"
 # Node N has the address $address_prefix.(N + 1), also for its outgoing connections.
 configure_nodes() {
     local node directory follower_directory=$network/validators/$follower
-    mkdir -m 700 "$follower_directory"{,/keys}
+    mkdir -m 700 "$follower_directory"{,/keys,/data}
     cat > "$follower_directory/node.toml" <<END
 genesis_file = "../../genesis.json"
 [peer]
