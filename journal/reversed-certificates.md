@@ -35,4 +35,4 @@ The outbox's comparison of anchors checks the restart block itself.
 
 - While finality has stopped and more than 2f validators are down, a client of all validators gets no proof. A pinned one does.
 - A client whose clock is ahead by more than the bound of rule 1 asks all validators every 5 s.
-- A consumer that pauses for over 5 s sends one more request after each pause.
+- After each pause of over 5 s, a consumer requests one proof, and [the records](bugs/saved-cursor-skips-entries.md).

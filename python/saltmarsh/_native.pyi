@@ -47,6 +47,7 @@ def verify_proof(
 @final
 class Feed:
     def read_page(self, cursor: str, should_wait: bool) -> tuple[list[FeedEntry], str]: ...
+    def format_cursor(self, position: str) -> str: ...
 
 @final
 class Key:

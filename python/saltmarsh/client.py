@@ -4,7 +4,7 @@ import copy
 import json
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, TypedDict
 from uuid import UUID
 
@@ -51,17 +51,20 @@ class Feed(Iterator[FeedEntry]):
     Iteration waits through outages. An exception loses no entry: iteration continues at `cursor`.
     """
 
-    def __init__(
-        self, cursor: str, fetch_page: Callable[[str, bool], tuple[list[FeedEntry], str]]
-    ) -> None:
-        self._fetch_page = fetch_page
+    def __init__(self, cursor: str, native: _native.Feed) -> None:
+        self._native = native
         self._next_cursor = cursor
         self._entries: deque[FeedEntry] = deque()
 
     @property
     def cursor(self) -> str:
-        """The position at which a new feed continues after the entries returned so far."""
-        return self._entries[0].cursor if self._entries else self._next_cursor
+        """The cursor at which a new feed continues after the entries returned so far.
+
+        Unlike `FeedEntry.cursor`, it names its chain. Save the whole text.
+        """
+        if self._entries:
+            return self._native.format_cursor(self._entries[0].cursor)
+        return self._next_cursor
 
     def __next__(self) -> FeedEntry:
         while not self._entries:
@@ -81,7 +84,7 @@ class Feed(Iterator[FeedEntry]):
         return entries
 
     def _fill_buffer(self, should_wait: bool) -> None:
-        entries, next_cursor = self._fetch_page(self._next_cursor, should_wait)
+        entries, next_cursor = self._native.read_page(self._next_cursor, should_wait)
         self._entries, self._next_cursor = deque(entries), next_cursor
 
 
@@ -270,11 +273,12 @@ class Client:
     ) -> Feed:
         """Return the transfers from `cursor` that match all the given filters.
 
+        `cursor` is a saved `Feed.cursor`, or a height. If a restart has reversed a block before a
+        saved cursor, reading raises `ReversedCursorError`.
+
         `include_holds` adds the outcomes "held" and "hold_rejected", which move no funds.
         It merges the feeds of f + 1 validators, so that none can omit an entry. If fewer are
         configured or running, it merges those, or with `confirm_completeness` raises an error.
         """
         options = (participant, account, include_rejected, include_holds, confirm_completeness)
-        return Feed(
-            cursor, self._native.open_feed(options, reference, original_reference).read_page
-        )
+        return Feed(cursor, self._native.open_feed(options, reference, original_reference))

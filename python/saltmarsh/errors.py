@@ -29,6 +29,19 @@ class PayeeError(RequestError):
     """The account does not exist, or another institution owns it. Nothing was sent."""
 
 
+class ReversedCursorError(RequestError):
+    """A restart has reversed blocks before a feed's cursor.
+
+    Discard the entries from `restart_height` on, and open a feed at `resume_cursor`.
+    """
+
+    def __init__(self, message: str, code: str, resume_cursor: str) -> None:
+        super().__init__(message, code)
+        self.args = (message, code, resume_cursor)
+        self.resume_cursor = resume_cursor
+        self.restart_height = int(resume_cursor.partition(":")[0])
+
+
 class SignerError(SaltmarshError):
     """The signer returned no valid signature. The batch was not sent."""
 

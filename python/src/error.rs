@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use saltmarsh_client::outbox::OutboxError;
-use saltmarsh_client::{BatchKey, ClientError, SubmitError};
+use saltmarsh_client::{BatchKey, ClientError, StaleCursorError, SubmitError};
 
 pub trait IntoException {
     fn into_exception(self) -> PyErr;
@@ -18,7 +18,7 @@ fn build_exception(
     create_exception(class_name, arguments)
 }
 
-/// `arguments` are the message, the code and the batch ID.
+/// `arguments` are the message, the code, and the batch ID or the cursor.
 fn create_exception(class_name: &str, arguments: (String, &str, Option<String>)) -> PyErr {
     Python::attach(|py| {
         py.import("saltmarsh.errors")
@@ -46,7 +46,15 @@ impl IntoException for ClientError {
             Self::Unconfirmed { .. } | Self::UnknownEpoch { .. } | Self::StaleFollowers { .. } => {
                 "unconfirmed"
             }
-            Self::ChainReplaced(_) => "chain_replaced",
+            Self::StaleCursor(StaleCursorError::Reversed { resume_cursor, .. }) => {
+                let arguments = (
+                    self.to_string(),
+                    "chain_replaced",
+                    Some(resume_cursor.to_string()),
+                );
+                return create_exception("ReversedCursorError", arguments);
+            }
+            Self::ChainReplaced(_) | Self::StaleCursor(_) => "chain_replaced",
             Self::BlockTimeAhead { .. } => "block_time_ahead",
             Self::NoHold(_) => "no_hold",
             Self::TooManyMatches(_) => "too_many_matches",

@@ -7,22 +7,32 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyString, PyTuple};
 use saltmarsh_client::api::{FeedEntry, MAX_PAGE_ENTRIES};
-use saltmarsh_client::{ClientError, Cursor, FeedOptions, Outcome};
+use saltmarsh_client::types::RestartHistory;
+use saltmarsh_client::{ClientError, FeedCursor, FeedOptions, Outcome};
 use tokio::task::JoinHandle;
 
 use crate::client::Client;
 use crate::convert::parse_argument;
 use crate::executor::Executor;
 
-/// The entries and the next cursor.
-type PageResult = Result<(Vec<FeedEntry>, Cursor), ClientError>;
+/// The entries, and the feed after them.
+type PageResult = Result<(Vec<FeedEntry>, saltmarsh_client::Feed), ClientError>;
 
+/// How the page at the previous page's next cursor is read.
+enum Continuation {
+    Idle(Box<saltmarsh_client::Feed>),
+    /// After a full page, the next one is downloaded while Python processes the entries.
+    Prefetch(JoinHandle<PageResult>),
+}
+
+/// Python keeps the cursor, so that an exception loses no entry. A new feed then starts there.
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Feed {
     client: saltmarsh_client::Client,
     options: FeedOptions,
-    /// After a full page, the next one is downloaded while Python processes the entries.
-    prefetch: Mutex<Option<(Cursor, JoinHandle<PageResult>)>>,
+    continuation: Mutex<Option<(FeedCursor, Continuation)>>,
+    /// The records of the chain that has the previous page.
+    restarts: Mutex<Arc<RestartHistory>>,
     executor: Arc<Executor>,
 }
 
@@ -31,22 +41,28 @@ impl Feed {
         Self {
             client: client.inner.clone(),
             options,
-            prefetch: Mutex::default(),
+            continuation: Mutex::default(),
+            restarts: Mutex::default(),
             executor: client.executor.clone(),
         }
     }
 
-    fn download_page(
-        &self,
-        cursor: Cursor,
-        should_wait: bool,
-    ) -> impl Future<Output = PageResult> + use<> {
-        let mut feed = self.client.open_feed(FeedOptions {
-            cursor,
-            ..self.options
-        });
-        async move { Ok((feed.next_page(should_wait).await?, feed.cursor())) }
+    fn take_continuation(&self) -> Option<(FeedCursor, Continuation)> {
+        self.continuation.lock().expect("no holder panics").take()
     }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        // In a forked child, closing the feed's stream would use the parent's runtime.
+        if self.executor.get_runtime().is_err() {
+            std::mem::forget(self.take_continuation());
+        }
+    }
+}
+
+async fn download_page(mut feed: saltmarsh_client::Feed, should_wait: bool) -> PageResult {
+    Ok((feed.next_page(should_wait).await?, feed))
 }
 
 #[pymethods]
@@ -59,26 +75,42 @@ impl Feed {
         should_wait: bool,
     ) -> PyResult<(Vec<Bound<'py, PyAny>>, String)> {
         let cursor = parse_argument("cursor", cursor)?;
-        let prefetch = self.prefetch.lock().expect("no holder panics").take();
+        let runtime = self.executor.get_runtime()?;
+        let continuation = self.take_continuation().filter(|(next, _)| *next == cursor);
         let request = async {
-            // An empty or failed prefetch may be outdated.
-            if let Some((_, task)) = prefetch.filter(|prefetch| prefetch.0 == cursor)
-                && let Ok(Ok(page)) = task.await
-                && !page.0.is_empty()
-            {
-                return Ok(page);
+            match continuation {
+                Some((_, Continuation::Idle(feed))) => {
+                    return download_page(*feed, should_wait).await;
+                }
+                // An empty or failed prefetch may be outdated.
+                Some((_, Continuation::Prefetch(task))) => match task.await {
+                    Ok(Ok(page)) if !page.0.is_empty() => return Ok(page),
+                    _ => {}
+                },
+                None => {}
             }
-            self.download_page(cursor, should_wait).await
+            let options = FeedOptions {
+                cursor,
+                ..self.options
+            };
+            download_page(self.client.open_feed(options), should_wait).await
         };
-        let (entries, next_cursor) = self.executor.block_on(py, request)?;
-        if entries.len() == MAX_PAGE_ENTRIES as usize {
-            let task = self
-                .executor
-                .get_runtime()?
-                .spawn(self.download_page(next_cursor, false));
-            *self.prefetch.lock().expect("no holder panics") = Some((next_cursor, task));
-        }
+        let (entries, feed) = self.executor.block_on(py, request)?;
+        let next_cursor = feed.cursor();
+        *self.restarts.lock().expect("no holder panics") = feed.get_restart_history();
+        let continuation = match entries.len() == MAX_PAGE_ENTRIES as usize {
+            true => Continuation::Prefetch(runtime.spawn(download_page(feed, false))),
+            false => Continuation::Idle(Box::new(feed)),
+        };
+        *self.continuation.lock().expect("no holder panics") = Some((next_cursor, continuation));
         Ok((convert_entries(py, &entries)?, next_cursor.to_string()))
+    }
+
+    /// Returns the cursor that continues at `position`, which is that of an entry of the previous page.
+    fn format_cursor(&self, position: &str) -> PyResult<String> {
+        let position = parse_argument("position", position)?;
+        let restarts = self.restarts.lock().expect("no holder panics");
+        Ok(FeedCursor::new(position, &restarts).to_string())
     }
 }
 

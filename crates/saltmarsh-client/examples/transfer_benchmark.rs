@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use saltmarsh_client::{AccountId, Cursor, FeedOptions, Height, Participant, Reference, Transfer};
+use saltmarsh_client::{AccountId, FeedOptions, Height, Participant, Reference, Transfer};
 
 const SEARCH_COUNT: usize = 100;
 
@@ -41,7 +41,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         .min()
         .unwrap_or_default();
     let mut feed = bank.client().open_feed(FeedOptions {
-        cursor,
+        cursor: cursor.height.into(),
         ..FeedOptions::default()
     });
     let started_at = Instant::now();
@@ -53,7 +53,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut durations = Vec::new();
     for _ in 0..SEARCH_COUNT {
         let mut feed = bank.client().open_feed(FeedOptions {
-            cursor: Cursor::from_height(Height(rand::random_range(0..=cursor.height.0))),
+            cursor: Height(rand::random_range(0..=cursor.height.0)).into(),
             ..FeedOptions::default()
         });
         if let Some(reference) = feed.next_entry().await?.reference {

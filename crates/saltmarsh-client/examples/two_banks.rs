@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
 use saltmarsh_client::{
-    AccountId, Cursor, FeedOptions, HoldOutcome, Outcome, Participant, Reference,
+    AccountId, FeedCursor, FeedOptions, HoldOutcome, Outcome, Participant, Reference,
     compute_message_digest, derive_message_salt, parse_reference,
 };
 
@@ -44,7 +44,7 @@ async fn send_payments(
 
 async fn receive_payments(
     bank: Participant,
-    cursor: Cursor,
+    cursor: FeedCursor,
     messages: &Messages,
 ) -> Result<HashMap<Reference, HoldOutcome>> {
     let mut feed = bank.client().open_feed(FeedOptions {

@@ -165,7 +165,7 @@ impl Client {
         let max_lag_ms = self.genesis().parameters().batch_ttl_ms / 3;
         let is_current = async || {
             let certified_ms = self.get_certified_time_ms().await?;
-            Ok(get_unix_time_ms().saturating_sub(certified_ms) <= max_lag_ms)
+            Ok::<_, ClientError>(get_unix_time_ms().saturating_sub(certified_ms) <= max_lag_ms)
         };
         if is_current().await? {
             return Ok(());

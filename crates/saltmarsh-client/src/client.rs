@@ -38,8 +38,9 @@ pub(crate) struct SharedState {
     pub move_searched_at: tokio::sync::Mutex<Option<Instant>>,
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
-    /// When [`Client::update_restart_history`] last received the records. It is held meanwhile.
-    pub restarts_checked_at: tokio::sync::Mutex<Option<Instant>>,
+    /// When [`Client::update_restart_history`] last received the records, also by
+    /// [`Client::get_newest_time_ms`]. It is held meanwhile.
+    pub restarts_checked_at: tokio::sync::Mutex<Option<(Instant, u64)>>,
     pub restart_links: RestartLinks,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.

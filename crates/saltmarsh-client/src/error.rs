@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use saltmarsh_api::files::FileError;
-use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS};
+use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS, StaleCursorError};
 use saltmarsh_types::{
     AccountId, BatchKey, Cursor, DecodeError, Height, Outcome, ParticipantId, Reference,
     ValidatorId,
@@ -93,9 +93,11 @@ pub enum ClientError {
     #[error("the participant's feed has no receipt with the outcome held at cursor {0}")]
     NoHold(Cursor),
     #[error(
-        "the chain lacks the final block at height {0}, as after a restart with data loss; create a new client, and repeat the call, or open the feed at or below the restart height"
+        "the chain lacks the final block at height {0}, as after a restart with data loss; create a new client, and repeat the call, or open the feed at its cursor"
     )]
     ChainReplaced(Height),
+    #[error(transparent)]
+    StaleCursor(#[from] StaleCursorError),
     #[error(
         "the followers have no recent block: the time of block {height} is {age_ms} ms from this machine's clock, so its chain may be outdated or reversed"
     )]

@@ -4,18 +4,21 @@
 mod continuity;
 mod page_stream;
 mod proven;
+mod restarts;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{
-    BINARY_CONTENT_TYPE, ClaimRequest, Cursor, FeedEntry, FeedPage, FeedQuery, MAX_PAGE_ENTRIES,
-    ProvenFeedPage, paths,
+    BINARY_CONTENT_TYPE, ClaimRequest, Cursor, FeedCursor, FeedEntry, FeedPage, FeedQuery,
+    MAX_PAGE_ENTRIES, ProvenFeedPage, paths,
 };
 use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{
-    AccountId, ClaimedReceipts, ParticipantId, Reference, ValidatorId, VerifiedReceipt,
+    AccountId, ClaimedReceipts, ParticipantId, Reference, RestartHistory, ValidatorId,
+    VerifiedReceipt,
 };
 
 use self::continuity::Continuity;
@@ -34,8 +37,8 @@ const IDLE_DELAY: Duration = Duration::from_millis(50);
 /// An entry must match all the given filters.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct FeedOptions {
-    /// The first position to return, inclusive.
-    pub cursor: Cursor,
+    /// The first position to return, inclusive: a saved [`Feed::cursor`], or `height.into()`.
+    pub cursor: FeedCursor,
     /// Matches transfers that this participant signed, and the payments and holds whose payer or payee it owns.
     pub participant: Option<ParticipantId>,
     /// Matches transfers with this payer or payee.
@@ -59,11 +62,17 @@ pub struct FeedOptions {
 /// Cancelling a call, or an error, loses no entry: the next call continues at [`Self::cursor`].
 ///
 /// After a restart with data loss has reversed a block that the feed has seen, every further page
-/// fails with [`ClientError::ChainReplaced`].
+/// fails with [`ClientError::StaleCursor`], which says where to resume, or [`ClientError::ChainReplaced`].
+/// So does a new feed at a cursor that was saved after such a block.
 pub struct Feed {
     client: Client,
-    /// Its cursor is the first position that has not been scanned.
     options: FeedOptions,
+    /// The first position that has not been scanned.
+    next_position: Cursor,
+    /// Whether the cursor is checked against the restart records.
+    is_resumable: bool,
+    /// The records of the chain before `next_position`, after the first check.
+    restarts: Option<Arc<RestartHistory>>,
     participant_filter: Option<ParticipantFilter>,
     buffer: VecDeque<FeedEntry>,
     confirmation: Confirmation,
@@ -82,6 +91,9 @@ impl Client {
         Feed {
             client: self.clone(),
             options,
+            next_position: options.cursor.position,
+            is_resumable: true,
+            restarts: None,
             participant_filter: options
                 .participant
                 .map(|participant| ParticipantFilter::new(self.genesis(), participant)),
@@ -95,6 +107,16 @@ impl Client {
             retention_sources: BTreeSet::new(),
             sources: ProvenSources::new(),
             continuity: Continuity::default(),
+        }
+    }
+
+    /// Like [`Self::open_feed`], without the requests for the restart records. The caller must not save
+    /// the cursor, or must detect reversed blocks itself.
+    pub(crate) fn open_internal_feed(&self, options: FeedOptions) -> Feed {
+        Feed {
+            // Without certificates, only the records reveal a restart.
+            is_resumable: !self.shared.options.verify_proofs,
+            ..self.open_feed(options)
         }
     }
 }
@@ -115,11 +137,11 @@ impl Feed {
         self.is_confirmed
     }
 
-    /// The position at which a new feed continues after the entries returned so far.
-    pub fn cursor(&self) -> Cursor {
+    /// The position of [`Self::cursor`]. It does not name its chain, so don't save it.
+    pub fn position(&self) -> Cursor {
         self.buffer
             .front()
-            .map_or(self.options.cursor, |entry| entry.cursor)
+            .map_or(self.next_position, |entry| entry.cursor)
     }
 
     /// Waits for the next matching entry, also through an outage. Unlike [`Self::next_page`], it never
@@ -148,11 +170,11 @@ impl Feed {
     /// Like [`Self::next_page`] for blocks that are known to be final. It fails with
     /// [`ClientError::Timeout`] if the cursor does not advance, as at a pinned validator that lags.
     pub async fn next_final_page(&mut self) -> Result<Vec<FeedEntry>, ClientError> {
-        let (cursor, started_at) = (self.cursor(), tokio::time::Instant::now());
+        let (cursor, started_at) = (self.position(), tokio::time::Instant::now());
         let timeout = self.client.shared.options.read_timeout;
         loop {
             let entries = self.next_page(false).await?;
-            if self.cursor() != cursor {
+            if self.position() != cursor {
                 return Ok(entries);
             }
             if started_at.elapsed() > timeout {
@@ -169,24 +191,45 @@ impl Feed {
         let (shared_height, _) = starts[self.client.get_confirmation_count().min(starts.len()) - 1];
         // A faulty validator could state ever new heights below those of all honest ones.
         let start = starts.into_iter().find(|&(height, validator)| {
-            height > self.options.cursor.height
+            height > self.next_position.height
                 && (height >= shared_height || !self.retention_sources.contains(&validator))
         });
         if let Some((height, validator)) = start {
             self.retention_sources.insert(validator);
-            self.options.cursor = Cursor::from_height(height);
+            self.next_position = Cursor::from_height(height);
         }
         Ok(start.is_some())
     }
 
     async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {
-        if let Some(participant) = self.find_proven_feed() {
-            return self.fill_proven_buffer(participant, should_wait).await;
+        self.check_cursor().await?;
+        let restarts = self.restarts.clone();
+        let page = match self.find_proven_feed() {
+            Some(participant) => self.read_proven_entries(participant, should_wait).await,
+            None => self.read_merged_entries(should_wait).await,
+        };
+        match self.check_cursor().await {
+            Err(error @ ClientError::StaleCursor(_)) => return Err(error),
+            Err(error) => return page.and(Err(error)),
+            Ok(()) => {}
         }
-        let (client, options) = (&self.client, &self.options);
+        let (entries, next_position) = page?;
+        // A page that was accepted before a record became known can be of either chain.
+        if self.restarts == restarts {
+            (self.buffer, self.next_position) = (entries.into(), next_position);
+        }
+        Ok(())
+    }
+
+    /// Returns the next entries and the position after them.
+    async fn read_merged_entries(
+        &mut self,
+        should_wait: bool,
+    ) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
+        let (client, options, cursor) = (&self.client, &self.options, self.next_position);
         let participant_filter = self.participant_filter.as_ref();
         let query = FeedQuery {
-            cursor: Some(options.cursor),
+            cursor: Some(cursor),
             participant: options.participant,
             account: options.account,
             include_rejected: options.include_rejected.then_some(true),
@@ -216,7 +259,7 @@ impl Feed {
                 true => verify_page(client, response.decode_body()?, &response).await?,
                 false => response.parse_json()?,
             };
-            check_page(options, participant_filter, &page)
+            check_page(options, cursor, participant_filter, &page)
                 .map_err(|reason| response.build_error(reason))?;
             client
                 .accept_height(page.finalized_height, query.min_height, &response)
@@ -225,7 +268,7 @@ impl Feed {
                 verify_entries(client, &page, &response).await?;
             }
             // Idle networks finalize empty blocks, so a cursor that does not advance means lag.
-            if should_wait && page.next_cursor == options.cursor {
+            if should_wait && page.next_cursor == cursor {
                 client
                     .shared
                     .dispatch
@@ -258,15 +301,11 @@ impl Feed {
         let first_proven_cursor = self
             .find_provable_feed()
             .and(client.find_first_proven_cursor());
-        let next_cursor = next_cursor.min(
-            first_proven_cursor
-                .unwrap_or(next_cursor)
-                .max(options.cursor),
-        );
+        let next_cursor = next_cursor.min(first_proven_cursor.unwrap_or(next_cursor).max(cursor));
         self.short_page_source = (pages.len() == 1 && next_cursor < end_cursor)
             .then_some(policy.preferred.unwrap_or(source))
             .filter(|_| pages[0].1.entries.len() < MAX_PAGE_ENTRIES as usize);
-        if next_cursor == options.cursor {
+        if next_cursor == cursor {
             tokio::time::sleep(IDLE_DELAY).await;
         }
         let mut entries = Vec::new();
@@ -297,9 +336,7 @@ impl Feed {
                 .await?;
         }
         self.is_confirmed &= required_count >= client.get_confirmation_count();
-        self.buffer = entries.into();
-        self.options.cursor = next_cursor;
-        Ok(())
+        Ok((entries, next_cursor))
     }
 
     /// Returns the healthy validator that follows `previous`. A single page cannot be compared with
@@ -332,10 +369,11 @@ fn matches_filters(options: &FeedOptions, entry: &FeedEntry) -> bool {
 
 fn check_page(
     options: &FeedOptions,
+    cursor: Cursor,
     participant_filter: Option<&ParticipantFilter>,
     page: &FeedPage,
 ) -> Result<(), String> {
-    let mut min_cursor = options.cursor;
+    let mut min_cursor = cursor;
     for entry in &page.entries {
         if entry.cursor < min_cursor {
             return Err(format!(
@@ -350,20 +388,20 @@ fn check_page(
         }
         min_cursor = entry.cursor.next();
     }
-    let max_cursor = Cursor::from_height(page.finalized_height.next()).max(options.cursor);
+    let max_cursor = Cursor::from_height(page.finalized_height.next()).max(cursor);
     if !(min_cursor..=max_cursor).contains(&page.next_cursor) {
         return Err(format!(
             "next_cursor {} is outside the range {min_cursor} to {max_cursor}",
             page.next_cursor
         ));
     }
-    if page.entries.is_empty() && page.next_cursor.index > 0 && page.next_cursor != options.cursor {
+    if page.entries.is_empty() && page.next_cursor.index > 0 && page.next_cursor != cursor {
         return Err(format!(
             "next_cursor {} of an empty page is inside a block",
             page.next_cursor
         ));
     }
-    if page.next_cursor == options.cursor && options.cursor < max_cursor {
+    if page.next_cursor == cursor && cursor < max_cursor {
         return Err(format!(
             "next_cursor {} does not advance at finalized_height {}",
             page.next_cursor, page.finalized_height

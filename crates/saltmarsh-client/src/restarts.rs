@@ -30,9 +30,12 @@ struct Answer {
     response: Option<Response>,
 }
 
+fn build_history_request() -> Request {
+    Request::new(paths::RESTARTS, &[], ()).with_bulk_lane(MAX_RESTART_HISTORY_BYTES)
+}
+
 async fn request_history(endpoint: Arc<Endpoint>) -> Result<Answer, ClientError> {
-    let request = Request::new(paths::RESTARTS, &[], ()).with_bulk_lane(MAX_RESTART_HISTORY_BYTES);
-    let response = match endpoint.send_request(&request).await {
+    let response = match endpoint.send_request(&build_history_request()).await {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => None,
         result => Some(result?),
     };
@@ -53,13 +56,39 @@ impl Client {
         if !self.shared.options.verify_proofs || self.pinned_validator.is_some() {
             return Ok(());
         }
-        let requested_at = Instant::now();
+        let (requested_at, requested_ms) = (Instant::now(), self.get_newest_time_ms());
         let mut checked_at = self.shared.restarts_checked_at.lock().await;
-        if checked_at.is_none_or(|checked_at| requested_at > checked_at + MAX_CHECK_AGE) {
+        // Block time jumps at a restart, however fast that is.
+        if checked_at.is_none_or(|(checked_at, checked_ms)| {
+            requested_at > checked_at + MAX_CHECK_AGE
+                || requested_ms > checked_ms + MAX_CHECK_AGE.as_millis() as u64
+        }) {
             Box::pin(self.adopt_latest_restarts()).await?;
-            *checked_at = Some(Instant::now());
+            *checked_at = Some((Instant::now(), self.get_newest_time_ms()));
         }
         Ok(())
+    }
+
+    /// Returns the current records. A client that is pinned, verifies no proofs, or has too few validators
+    /// relies on one server's statement. That is not verified, so the client does not adopt it.
+    pub(crate) async fn read_restart_history(&self) -> Result<Arc<RestartHistory>, ClientError> {
+        self.update_restart_history().await?;
+        let known = self.shared.finality.get_restart_history();
+        let is_confirmed = self.shared.options.verify_proofs && self.pinned_validator.is_none();
+        if is_confirmed && self.can_outvote_faults() {
+            return Ok(known);
+        }
+        let request = build_history_request();
+        let decode_body = |response: Response| async move { response.decode_body() };
+        let read = self.execute_read(&request, ReadPolicy::default(), decode_body);
+        let stated: RestartHistory = match read.await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(known),
+            result => result?,
+        };
+        Ok(match stated.extends(&known) {
+            true => Arc::new(stated),
+            false => known,
+        })
     }
 
     /// Applies and returns the latest history, which is the known one or extends it.

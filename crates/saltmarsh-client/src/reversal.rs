@@ -77,10 +77,16 @@ impl Client {
     /// and the newest verified block.
     fn is_recent(&self, header: &Header) -> bool {
         let parameters = self.genesis().parameters();
-        let newest = self.shared.finality.get_newest_finalization();
-        let newest_ms = newest.map_or(0, |newest| newest.header().timestamp_ms);
-        let age_ms = (get_unix_time_ms().max(newest_ms)).saturating_sub(header.timestamp_ms);
+        let age_ms = self
+            .get_newest_time_ms()
+            .saturating_sub(header.timestamp_ms);
         age_ms <= parameters.block_interval_ms + parameters.max_clock_skew_ms
+    }
+
+    /// Returns the later of the local clock and the timestamp of the newest verified block.
+    pub(crate) fn get_newest_time_ms(&self) -> u64 {
+        let newest = self.shared.finality.get_newest_finalization();
+        get_unix_time_ms().max(newest.map_or(0, |newest| newest.header().timestamp_ms))
     }
 
     /// Fails unless `certified` descends from the restart block of `record`. Its epoch and view do not

@@ -5,9 +5,7 @@ use std::ops::RangeInclusive;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use saltmarsh_api::{
-    ClaimRequest, Cursor, ErrorCode, FeedEntry, MAX_BUNDLE_CLAIMS, StatusResponse, paths,
-};
+use saltmarsh_api::{ClaimRequest, ErrorCode, FeedEntry, MAX_BUNDLE_CLAIMS, StatusResponse, paths};
 use saltmarsh_types::{Height, Outcome, ParticipantId, Reference, ValidatorId};
 
 use crate::confirmation::{Confirmation, Demand};
@@ -193,15 +191,15 @@ impl Client {
         confirm_completeness: bool,
     ) -> Result<(FoundTransfers, bool), ClientError> {
         let (&from_height, &to_height) = (heights.start(), heights.end());
-        let mut feed = self.open_feed(FeedOptions {
-            cursor: Cursor::from_height(from_height),
+        let mut feed = self.open_internal_feed(FeedOptions {
+            cursor: from_height.into(),
             reference: Some(key.reference),
             include_rejected: true,
             confirm_completeness,
             ..FeedOptions::default()
         });
         let mut entries = Vec::new();
-        while feed.cursor().height <= to_height {
+        while feed.position().height <= to_height {
             for entry in feed.next_page(false).await? {
                 // A resolution belongs to the payment of its hold, whoever has signed it.
                 let is_selected = match entry.hold_cursor {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use saltmarsh_api::Cursor;
 use saltmarsh_client::{Client, FeedOptions, Participant};
 use saltmarsh_crypto::Hasher;
 use saltmarsh_types::{Height, ParticipantId};
@@ -71,7 +70,7 @@ impl Session {
         // The checker compares the deliveries with the ledger.
         let mut feed = client
             .open_feed(FeedOptions {
-                cursor: Cursor::from_height(Height(self.workload.network.get_initial_height() + 1)),
+                cursor: Height(self.workload.network.get_initial_height() + 1).into(),
                 participant: Some(participant),
                 include_holds: bank.is_some(),
                 ..FeedOptions::default()
@@ -81,7 +80,7 @@ impl Session {
         let mut answers = JoinSet::new();
         let target_height = loop {
             if let Some(stop) = *stop_receiver.borrow()
-                && (feed.cursor().height.0 > stop.height
+                && (feed.position().height.0 > stop.height
                     || self.clock.get_time_us() > stop.deadline_us)
             {
                 break stop.height;
@@ -122,7 +121,7 @@ impl Session {
         self.recorder.append_record(Record::Feed(FeedConsumption {
             participant,
             target_height,
-            end_cursor: feed.cursor(),
+            end_cursor: feed.position(),
             entries_hash: hasher.finalize(),
             deliveries,
         }));

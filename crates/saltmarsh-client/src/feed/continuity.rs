@@ -21,6 +21,8 @@ pub(super) struct Continuity {
     previous: Option<Arc<VerifiedFinalization>>,
     /// Whether the current chain is known to lack it.
     is_replaced: bool,
+    /// Whether a restart can lie between two pages, or before the first. The feed resets it.
+    pub has_gap: bool,
 }
 
 impl Continuity {
@@ -41,6 +43,10 @@ impl Continuity {
             let _ = tokio::time::timeout(2 * GRACE_PERIOD, update).await;
         }
         let newest = client.shared.finality.get_newest_finalization();
+        let certificates = self.previous.as_deref().zip(newest.as_deref());
+        self.has_gap |= certificates.map_or(result.is_ok(), |(previous, newest)| {
+            exceeds_gap_limit(&client, previous, newest)
+        });
         if let Some(previous) = &self.previous {
             let comparison = Box::pin(is_replaced(&client, previous, newest.as_deref()));
             self.is_replaced = self.is_replaced || comparison.await?;
@@ -53,6 +59,15 @@ impl Continuity {
         }
         result
     }
+}
+
+fn exceeds_gap_limit(
+    client: &Client,
+    previous: &VerifiedFinalization,
+    newest: &VerifiedFinalization,
+) -> bool {
+    let gap_ms = (newest.header().timestamp_ms).saturating_sub(previous.header().timestamp_ms);
+    gap_ms > MAX_UNPROVEN_GAP_MS.min(client.genesis().parameters().batch_ttl_ms)
 }
 
 /// Whether a restart record or the chain of `newest` shows that `previous` is reversed.
@@ -73,8 +88,7 @@ async fn is_replaced(
     if newest.header().height <= header.height {
         return Ok(true);
     }
-    let max_gap_ms = MAX_UNPROVEN_GAP_MS.min(client.genesis().parameters().batch_ttl_ms);
-    if newest.header().timestamp_ms - header.timestamp_ms <= max_gap_ms {
+    if !exceeds_gap_limit(client, previous, newest) {
         return Ok(false);
     }
     let proof = client.prove_ancestor(newest, header.height, ReadPolicy::default());

@@ -120,23 +120,21 @@ impl Feed {
     pub(super) fn find_proven_feed(&self) -> Option<ParticipantId> {
         let first_cursor = self.client.find_first_proven_cursor()?;
         self.find_provable_feed()
-            .filter(|_| first_cursor <= self.options.cursor)
+            .filter(|_| first_cursor <= self.next_position)
     }
 
-    pub(super) async fn fill_proven_buffer(
+    /// Returns the next entries and the position after them.
+    pub(super) async fn read_proven_entries(
         &mut self,
         participant: ParticipantId,
         should_wait: bool,
-    ) -> Result<(), ClientError> {
-        let page = self.read_proven_page(participant, self.options.cursor, should_wait);
+    ) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
+        let page = self.read_proven_page(participant, self.next_position, should_wait);
         let range = page.await?;
         let entries = (range.receipts().iter())
             .filter_map(|own| FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt));
-        self.buffer = entries
-            .filter(|entry| matches_filters(&self.options, entry))
-            .collect();
-        self.options.cursor = range.cursors().end;
-        Ok(())
+        let entries = entries.filter(|entry| matches_filters(&self.options, entry));
+        Ok((entries.collect(), range.cursors().end))
     }
 
     /// Returns the unfiltered page at `cursor`, and leaves this feed's own cursor unchanged.

@@ -18,7 +18,8 @@ pub(crate) use watcher::HoldWatcher;
 
 use crate::participant::TRANSFERS_PER_BATCH;
 use crate::{
-    ClientError, FeedOptions, Participant, RangeEnd, RangeStart, SubmitError, TransferReceipt,
+    ClientError, FeedCursor, FeedOptions, Participant, RangeEnd, RangeStart, SubmitError,
+    TransferReceipt,
 };
 
 impl Participant {
@@ -50,8 +51,8 @@ impl Participant {
 
     /// Returns the hold at `cursor` of this participant's feed. It may be closed by now.
     pub async fn get_hold(&self, cursor: Cursor) -> Result<FeedEntry, ClientError> {
-        let mut feed = self.client().open_feed(FeedOptions {
-            cursor,
+        let mut feed = self.client().open_internal_feed(FeedOptions {
+            cursor: cursor.into(),
             participant: Some(self.id()),
             include_holds: true,
             ..FeedOptions::default()
@@ -66,8 +67,10 @@ impl Participant {
 
     /// Returns the open holds that other participants have sent to this one. A feed with
     /// [`FeedOptions::include_holds`] has the later ones, from the returned cursor.
-    pub async fn list_incoming_holds(&self) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
+    pub async fn list_incoming_holds(&self) -> Result<(Vec<FeedEntry>, FeedCursor), ClientError> {
         let client = self.client();
+        let restarts = client.read_restart_history().await?;
+        let build_cursor = |position| FeedCursor::new(position, &restarts);
         let height = client.find_current_height().await?;
         let parameters = client.genesis().parameters();
         let (_, now_ms) = client.shared.finality.get_latest_block();
@@ -80,7 +83,7 @@ impl Participant {
                 RangeStart::TimeMs(start_ms)
             }
             Some((_, first_cursor)) => RangeStart::Cursor(first_cursor),
-            None => return Ok((Vec::new(), Cursor::from_height(height.next()))),
+            None => return Ok((Vec::new(), build_cursor(Cursor::from_height(height.next())))),
         };
         let subject = RangeSubject::Feed(self.id());
         let range = client.get_range_proof(subject, start, RangeEnd::Height(height));
@@ -90,7 +93,7 @@ impl Participant {
             .filter(|own| results.get(&own.cursor) == Some(&HoldResult::Open))
             .filter(|own| own.receipt.batch_key.participant != self.id())
             .filter_map(|own| FeedEntry::from_receipt(own.cursor, own.timestamp_ms, &own.receipt));
-        Ok((holds.collect(), range.cursors().end))
+        Ok((holds.collect(), build_cursor(range.cursors().end)))
     }
 
     /// Accepts `hold`, whose payee this participant owns. See [`Self::resolve_holds`].

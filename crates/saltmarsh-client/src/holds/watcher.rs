@@ -241,7 +241,7 @@ impl HoldWatcher {
             include_holds: true,
             ..FeedOptions::default()
         };
-        let mut feed = self.client.open_feed(options);
+        let mut feed = self.client.open_internal_feed(options);
         let (timeout, mut advanced_at) =
             (self.client.shared.options.submit_timeout, Instant::now());
         let find_next_cursor = || self.state.lock().find_next_cursor();
@@ -263,7 +263,7 @@ impl HoldWatcher {
                     state.fail_watches(error, |_| true);
                     state.recent_pages.clear();
                     blocks.clear();
-                    feed = self.client.open_feed(options);
+                    feed = self.client.open_internal_feed(options);
                     continue;
                 }
                 Err(error) => {

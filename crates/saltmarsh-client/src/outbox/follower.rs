@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
+use saltmarsh_api::{ErrorCode, FeedEntry};
 use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -373,8 +373,8 @@ impl Follower {
             FeedSource::Pinned(validator) => &self.client.pin_validator(validator),
             _ => &self.client,
         };
-        let feed = client.open_feed(FeedOptions {
-            cursor: Cursor::from_height(height.next()),
+        let feed = client.open_internal_feed(FeedOptions {
+            cursor: height.next().into(),
             participant: Some(self.signer),
             include_rejected: true,
             confirm_completeness: height.next() < self.get_log_start()
@@ -406,10 +406,10 @@ impl Follower {
                 }
                 check_delay = 2 * started_at.elapsed();
             }
-            open_feed.take_if(|feed| feed.cursor().height != start_height.next());
+            open_feed.take_if(|feed| feed.position().height != start_height.next());
             let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
             let (entries, next_height) = match feed.next_final_page().await {
-                Ok(entries) => (entries, feed.cursor().height),
+                Ok(entries) => (entries, feed.position().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     let next_height = skip_pruned_blocks(feed, error).await?;
                     if start_height.next() >= self.get_log_start() {
@@ -462,7 +462,7 @@ impl Follower {
 /// Returns the height at which `feed` continues after `error`, which is `history_pruned`.
 async fn skip_pruned_blocks(feed: &mut Feed, error: ClientError) -> Result<Height, ClientError> {
     match feed.skip_pruned_blocks().await? {
-        true => Ok(feed.cursor().height),
+        true => Ok(feed.position().height),
         false => Err(error),
     }
 }

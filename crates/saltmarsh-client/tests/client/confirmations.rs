@@ -260,7 +260,7 @@ async fn nearest_validator_cannot_empty_or_stall_a_default_feed() {
         for _ in 0..2 {
             single_feed.next_page(false).await.unwrap();
         }
-        assert!(single_feed.cursor() > expected[0].cursor);
+        assert!(single_feed.position() > expected[0].cursor);
     }
 }
 

@@ -44,11 +44,11 @@ async fn resumes_from_a_cursor_saved_within_a_page() {
     let mut cursor = Cursor::default();
     for chunk in expected.chunks(5) {
         let mut feed = fixture.client.open_feed(FeedOptions {
-            cursor,
+            cursor: cursor.into(),
             ..FeedOptions::default()
         });
         assert_entries(&mut feed, chunk).await;
-        cursor = feed.cursor().to_string().parse().unwrap();
+        cursor = feed.position().to_string().parse().unwrap();
     }
 }
 

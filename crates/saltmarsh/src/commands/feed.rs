@@ -1,11 +1,12 @@
 //! `saltmarsh feed`: finalized transfers in ledger order, one per line.
 
 use anyhow::Result;
-use saltmarsh_api::{Cursor, FeedEntry};
+use saltmarsh_api::{Cursor, FeedCursor, FeedEntry};
 use saltmarsh_client::{Client, ClientError, Feed, FeedOptions};
 use saltmarsh_iso20022::NotificationWriter;
 use saltmarsh_payment_file::input::AmountFormat;
-use saltmarsh_types::{AccountId, Genesis, Height, ParticipantId, Reference};
+use saltmarsh_types::{AccountId, Genesis, Height, ParticipantId, Reference, RestartHistory};
+use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use super::transfer::parse_reference_argument;
@@ -30,10 +31,10 @@ pub struct Arguments {
     /// Only returns of the payment with this reference
     #[arg(long, value_parser = parse_reference_argument, value_name = "REFERENCE")]
     original_reference: Option<Reference>,
-    /// Start at this position
-    #[arg(long, default_value = "0", value_name = "HEIGHT[:INDEX]")]
-    cursor: Cursor,
-    /// Start after the entry at this position
+    /// Start at this height, or at the cursor that an earlier run printed
+    #[arg(long, default_value = "0", value_name = "HEIGHT[:INDEX[@TAG]]")]
+    cursor: FeedCursor,
+    /// Start after the entry at this position. Above a restart height, use --cursor with its next_cursor
     #[arg(long, conflicts_with = "cursor", value_name = "HEIGHT:INDEX")]
     after: Option<Cursor>,
     /// Include rejected transfers
@@ -61,10 +62,8 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
-    client.update_restart_history().await?;
-    let end_height = client.confirm_finalized_height().await?;
     let mut feed = client.open_feed(FeedOptions {
-        cursor: arguments.after.map_or(arguments.cursor, Cursor::next),
+        cursor: (arguments.after).map_or(arguments.cursor, |after| after.next().into()),
         participant: arguments.participant,
         account: arguments.account,
         reference: arguments.reference,
@@ -73,19 +72,26 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         include_holds: arguments.include_holds,
         confirm_completeness: arguments.confirm_completeness,
     });
+    // A cursor above the finalized height causes no page to be read.
+    feed.check_cursor().await?;
+    let end_height = client.confirm_finalized_height().await?;
     let end_height = (!arguments.follow).then_some(end_height);
     match arguments.format {
         Some(_) => (print_notifications(&client, &mut feed, end_height, &arguments).await)
             .map_err(detect_closed_output)?,
         None => print_lines(&client, &mut feed, end_height, arguments.output).await?,
     }
-    print_diagnostic!("To continue, pass --cursor {}", feed.cursor());
+    print_cursor(&feed);
     Ok(())
+}
+
+fn print_cursor(feed: &Feed) {
+    print_diagnostic!("To continue, pass --cursor {}", feed.cursor());
 }
 
 /// Returns `None` once the feed has passed `end_height`. Without one, it waits for entries.
 async fn read_page(feed: &mut Feed, end_height: Option<Height>) -> Result<Option<Vec<FeedEntry>>> {
-    if end_height.is_some_and(|height| feed.cursor().height > height) {
+    if end_height.is_some_and(|height| feed.position().height > height) {
         return Ok(None);
     }
     match feed.next_page(end_height.is_none()).await {
@@ -106,8 +112,9 @@ async fn print_lines(
     let mut page = Some(Vec::new());
     while let Some(entries) = page {
         // One page is printed while the next is downloaded. A failed download waits for that.
-        let client = client.clone();
-        let printer = spawn_blocking(move || print_entries(client.genesis(), &entries, output));
+        let (client, restarts) = (client.clone(), feed.get_restart_history());
+        let printer =
+            spawn_blocking(move || print_entries(client.genesis(), &restarts, &entries, output));
         let download = async { anyhow::Ok(read_page(feed, end_height).await) };
         page = tokio::try_join!(async { printer.await? }, download)?.1?;
     }
@@ -146,16 +153,35 @@ async fn print_notifications(
         (entries.iter()).try_for_each(|entry| writer.add_entry(entry, is_reported))?;
         if arguments.follow {
             writer.finish_message()?;
+            if !entries.is_empty() {
+                print_cursor(feed);
+            }
         }
     }
     writer.finish_message()
 }
 
-fn print_entries(genesis: &Genesis, entries: &[FeedEntry], output: OutputArguments) -> Result<()> {
+#[derive(Serialize)]
+struct JsonLine<'a> {
+    #[serde(flatten)]
+    entry: &'a FeedEntry,
+    /// The `--cursor` that continues after `entry`.
+    next_cursor: FeedCursor,
+}
+
+fn print_entries(
+    genesis: &Genesis,
+    restarts: &RestartHistory,
+    entries: &[FeedEntry],
+    output: OutputArguments,
+) -> Result<()> {
     let mut lines = Vec::new();
     for entry in entries {
         lines.push(match output.json {
-            true => serde_json::to_string(entry)?,
+            true => serde_json::to_string(&JsonLine {
+                entry,
+                next_cursor: FeedCursor::new(entry.cursor.next(), restarts),
+            })?,
             false => format_entry(genesis, entry) + ": " + &format_outcome(entry.outcome),
         });
     }

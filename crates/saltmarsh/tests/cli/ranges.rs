@@ -298,7 +298,7 @@ async fn consumer_of_short_pages_gets_each_entry_once_and_paces_its_requests() {
     let mut feed = open_feed(participant.client());
     assert_eq!(read_heights(&mut feed, 3).await, heights);
     assert!(feed.next_page(true).await.unwrap().is_empty());
-    assert!(feed.cursor().height.0 > heights[2]);
+    assert!(feed.position().height.0 > heights[2]);
     let (first_count, started_at) = (request_count.load(Ordering::Relaxed), Instant::now());
     for _ in 0..4 {
         assert!(feed.next_page(true).await.unwrap().is_empty());
@@ -446,9 +446,9 @@ async fn consumer_of_holds_reads_streamed_pages_and_discards_those_after_an_omis
     let participant = connect_through_handler(&network, 1, forward).await;
     let [page_count, stream_count, first_height] = &*state;
     let (started_at, mut cursor) = (Instant::now(), Cursor::default());
-    let open_feed = |cursor| {
+    let open_feed = |cursor: saltmarsh_api::Cursor| {
         participant.client().open_feed(FeedOptions {
-            cursor,
+            cursor: cursor.into(),
             participant: Some(ParticipantId(0)),
             include_holds: true,
             ..FeedOptions::default()
@@ -472,7 +472,7 @@ async fn consumer_of_holds_reads_streamed_pages_and_discards_those_after_an_omis
                 count.store(0, Ordering::SeqCst);
             }
             assert_eq!(read_heights(&mut feed, 2).await, [first, last]);
-            cursor = feed.cursor();
+            cursor = feed.position();
             let has_requested_page = page_count.load(Ordering::SeqCst) > 0;
             if stream_count.load(Ordering::SeqCst) > 0 && has_requested_page == should_omit {
                 break;

@@ -159,7 +159,7 @@ async fn restored_backup_answers_no_read_below_the_height_that_a_client_has_seen
             .contains("not_ready")
     });
     let options = FeedOptions {
-        cursor: Cursor::from_height(height),
+        cursor: height.into(),
         ..FeedOptions::default()
     };
     let mut feed = client.open_feed(options);

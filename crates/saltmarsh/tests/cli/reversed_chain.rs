@@ -40,14 +40,16 @@ async fn prepare_reversal() -> (Network, TransferReceipt) {
     (network, receipt)
 }
 
-fn restart_with_data_loss(network: &mut Network) {
+/// Returns the restart height.
+fn restart_with_data_loss(network: &mut Network) -> Height {
     block_in_place(|| {
-        restart_from_backups(network);
+        let height = restart_from_backups(network);
         for index in 0..3 {
             network.cluster.start_validator(index).unwrap();
         }
         network.cluster.wait_until_ready(TIMEOUT).unwrap();
-    });
+        Height(height)
+    })
 }
 
 fn read_options(network: &Network) -> ClientOptions {
@@ -59,12 +61,23 @@ fn read_options(network: &Network) -> ClientOptions {
     }
 }
 
-fn open_feed(client: &Client, participant: Option<ParticipantId>, cursor: Cursor) -> Feed {
+fn open_feed(
+    client: &Client,
+    participant: Option<ParticipantId>,
+    cursor: impl Into<FeedCursor>,
+) -> Feed {
     client.open_feed(FeedOptions {
         participant,
-        cursor,
+        cursor: cursor.into(),
         ..FeedOptions::default()
     })
+}
+
+fn get_resume_cursor(error: ClientError) -> FeedCursor {
+    match error {
+        ClientError::StaleCursor(StaleCursorError::Reversed { resume_cursor, .. }) => resume_cursor,
+        _ => panic!("expected a reversed cursor: {error}"),
+    }
 }
 
 /// Returns whether a new client accepts `receipt` from a feed, in a proof and as a batch's status.
@@ -74,7 +87,7 @@ async fn read_receipt(
     receipt: TransferReceipt,
 ) -> [bool; 3] {
     let connect = || Client::new(network.generated.genesis.clone(), options.clone()).unwrap();
-    let mut feed = open_feed(&connect(), Some(ParticipantId(0)), receipt.cursor);
+    let mut feed = open_feed(&connect(), Some(ParticipantId(0)), receipt.cursor.height);
     let claims = [ClaimRequest::for_transfer(receipt.batch_key, 0)];
     let (prover, submitter) = (connect(), connect());
     let (page, proof, status) = tokio::join!(
@@ -153,14 +166,12 @@ async fn running_feed_fails_after_a_restart_has_reversed_its_entries() {
         assert_eq!(feed.next_entry().await.unwrap().cursor, receipt.cursor);
         feeds.push(feed);
     }
-    restart_with_data_loss(&mut network);
+    let restart_height = restart_with_data_loss(&mut network);
     let checks = feeds.iter_mut().map(async |feed| {
         for _ in 0..2 {
             let result = tokio::time::timeout(TIMEOUT, feed.next_entry()).await;
-            assert!(
-                matches!(result, Ok(Err(ClientError::ChainReplaced(_)))),
-                "{result:?}"
-            );
+            let resume_cursor = get_resume_cursor(result.unwrap().unwrap_err());
+            assert_eq!(resume_cursor.position, Cursor::from_height(restart_height));
         }
     });
     futures_util::future::join_all(checks).await;
@@ -172,16 +183,114 @@ async fn running_feed_fails_after_a_restart_has_reversed_its_entries() {
     assert!(feed.next_entry().await.unwrap().cursor < receipt.cursor);
 }
 
+/// Returns new clients that get the restart records in each of the possible ways.
+fn connect_clients(network: &Network) -> [Client; 4] {
+    let options = ClientOptions {
+        read_timeout: TIMEOUT,
+        ..read_options(network)
+    };
+    let connect = |options| Client::new(network.generated.genesis.clone(), options).unwrap();
+    let first_endpoint = options.endpoints[0].clone();
+    [
+        connect(options.clone()),
+        connect(options.clone()).pin_validator(ValidatorId(0)),
+        connect(ClientOptions {
+            verify_proofs: false,
+            ..options.clone()
+        }),
+        connect(ClientOptions {
+            endpoints: vec![first_endpoint],
+            ..options
+        }),
+    ]
+}
+
+/// Reads `feed` up to the entry of `receipt`, and returns the cursor as a consumer would store it.
+async fn read_past_receipt(feed: &mut Feed, receipt: TransferReceipt) -> FeedCursor {
+    loop {
+        let entry = tokio::time::timeout(TIMEOUT, feed.next_entry()).await;
+        if entry.unwrap().unwrap().batch_id == receipt.batch_key.id {
+            return feed.cursor().to_string().parse().unwrap();
+        }
+    }
+}
+
+/// Settles a transfer of participant 0, which validator 0 then has.
+async fn send_transfer(network: &Network) -> TransferReceipt {
+    let (bank, transfers) = (load_participant(network, 0), [build_transfer(0, 250, 78)]);
+    let receipt = bank.send_transfers(&transfers).await.remove(0).unwrap();
+    block_in_place(|| network.count_transfers(0, receipt.cursor.height.0));
+    receipt
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the feed has resumed after a reversed entry")]
 async fn new_feed_refuses_a_cursor_that_was_saved_on_a_reversed_chain() {
     let (mut network, receipt) = prepare_reversal().await;
-    restart_with_data_loss(&mut network);
     let bank = load_participant(&network, 0);
-    let mut feed = open_feed(bank.client(), Some(ParticipantId(0)), receipt.cursor.next());
-    let result = feed.next_page(false).await;
-    assert!(
-        matches!(result, Err(ClientError::ChainReplaced(_))),
-        "the feed has resumed after a reversed entry: {result:?}"
+    let mut feed = open_feed(bank.client(), Some(bank.id()), Cursor::default());
+    let first_entry = feed.next_entry().await.unwrap();
+    let reversed_cursor = read_past_receipt(&mut feed, receipt).await;
+    // Release 0.4.0 saved the same text.
+    assert_eq!(reversed_cursor.to_string(), feed.position().to_string());
+
+    let restart_height = restart_with_data_loss(&mut network);
+    let receipts = [send_transfer(&network).await, send_transfer(&network).await];
+    for participant in [Some(ParticipantId(0)), None] {
+        for client in connect_clients(&network) {
+            let mut feed = open_feed(&client, participant, reversed_cursor);
+            feed.next_page(false).await.unwrap_err();
+            let resume_cursor = get_resume_cursor(feed.next_page(false).await.unwrap_err());
+            assert_eq!(resume_cursor.position, Cursor::from_height(restart_height));
+            assert_eq!(feed.cursor(), reversed_cursor);
+
+            for cursor in [resume_cursor, first_entry.cursor.next().into()] {
+                let mut feed = open_feed(&client, participant, cursor);
+                let saved_cursor = read_past_receipt(&mut feed, receipts[0]).await;
+                let mut feed = open_feed(&client, participant, saved_cursor);
+                assert_eq!(feed.next_entry().await.unwrap().cursor, receipts[1].cursor);
+            }
+        }
+    }
+    let bank = load_participant(&network, 0);
+    let (_, cursor) = bank.list_incoming_holds().await.unwrap();
+    let mut feed = open_feed(bank.client(), Some(bank.id()), cursor);
+    assert_eq!(feed.next_page(false).await, Ok(Vec::new()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_command_refuses_a_cursor_of_a_reversed_chain() {
+    let (mut network, receipt) = prepare_reversal().await;
+    let restart_height = restart_with_data_loss(&mut network);
+    let receipts = [send_transfer(&network).await, send_transfer(&network).await];
+    let advice = format!("resume at cursor {restart_height}:0.");
+    let run_feed =
+        |options: &str| block_in_place(|| network.run_command(&format!("feed {options}")));
+    for options in [
+        format!("--cursor {}", receipt.cursor.next()),
+        format!("--after {} --follow", receipt.cursor),
+        format!("--after {} --format camt.054", receipt.cursor),
+        format!("--after {} --validator 0", receipt.cursor),
+        "--cursor 999999:0".to_owned(),
+    ] {
+        run_feed(&options).assert_result(1, &advice);
+    }
+    let read_lines = |cursor: &str| {
+        let output = run_feed(&format!("--json --cursor {cursor}"));
+        output.assert_result(0, "To continue");
+        let lines = output.stdout.lines().map(serde_json::from_str);
+        lines
+            .collect::<Result<Vec<serde_json::Value>, _>>()
+            .unwrap()
+    };
+    let lines = read_lines(&format!("{restart_height}:0"));
+    assert_eq!(lines.len(), 2);
+    assert_eq!(lines[0]["cursor"], receipts[0].cursor.to_string());
+    assert_eq!(
+        read_lines(lines[0]["next_cursor"].as_str().unwrap()),
+        lines[1..]
+    );
+    assert_eq!(
+        read_lines(&receipts[1].cursor.height.to_string()),
+        lines[1..]
     );
 }

@@ -100,7 +100,7 @@ impl Follower {
             cursors: Vec::new(),
             pruned_height,
         };
-        while feed.cursor().height <= end_height {
+        while feed.position().height <= end_height {
             match feed.next_final_page().await {
                 Ok(entries) => {
                     let payments = self.list_payments_until(&entries, end_height);
@@ -184,8 +184,8 @@ impl Follower {
         let mut feed = self.open_feed(start_height, FeedSource::Pinned(validator));
         let timeout = self.client.shared.options.read_timeout;
         let (mut deadline, mut scan) = (Instant::now() + timeout, HolderScan::default());
-        while feed.cursor().height <= gap_end {
-            let cursor = feed.cursor();
+        while feed.position().height <= gap_end {
+            let cursor = feed.position();
             let read_page = async {
                 match feed.next_page(false).await {
                     Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
@@ -203,7 +203,7 @@ impl Follower {
                     }));
             match result {
                 // The validator has no later block.
-                Ok(_) if feed.cursor() == cursor => break,
+                Ok(_) if feed.position() == cursor => break,
                 Ok(entries) => {
                     let payments = self.list_payments_until(&entries, gap_end);
                     if self.store_payments(payments).await? {
@@ -218,7 +218,7 @@ impl Follower {
         }
         let unfinished = scan.temporary_error.is_some().then_some(GapScan {
             validator,
-            next_height: feed.cursor().height,
+            next_height: feed.position().height,
             gap_end,
         });
         if unfinished != previous {

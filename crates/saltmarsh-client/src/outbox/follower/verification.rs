@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
+use saltmarsh_api::{ErrorCode, FeedEntry};
 use saltmarsh_types::{BatchKey, Height, Reference};
 use tokio::time::Instant;
 
@@ -179,14 +179,14 @@ impl Follower {
         &self,
         height: Height,
     ) -> Result<BTreeMap<(BatchKey, u16), FeedEntry>, ClientError> {
-        let mut feed = self.client.open_feed(FeedOptions {
-            cursor: Cursor::from_height(height),
+        let mut feed = self.client.open_internal_feed(FeedOptions {
+            cursor: height.into(),
             participant: Some(self.signer),
             include_rejected: true,
             ..FeedOptions::default()
         });
         let mut transfers = BTreeMap::new();
-        while feed.cursor().height <= height {
+        while feed.position().height <= height {
             for entry in feed.next_final_page().await? {
                 let key = BatchKey {
                     id: entry.batch_id,

@@ -206,9 +206,9 @@ async fn read_entries(
     let (members, mut validators) = (client.validator_set(), client.list_validators());
     validators.retain(|&validator| members.find_member(validator).is_some());
     let confirmation_count = client.get_confirmation_count();
-    let open_feed = |client: &Client, cursor, confirm_completeness| {
-        client.open_feed(FeedOptions {
-            cursor,
+    let open_feed = |client: &Client, cursor: Cursor, confirm_completeness| {
+        client.open_internal_feed(FeedOptions {
+            cursor: cursor.into(),
             participant: Some(signer),
             confirm_completeness,
             ..FeedOptions::default()
@@ -225,7 +225,7 @@ async fn read_entries(
     };
     // A claim of pruning and an empty page can both be false, so each validator supplies all that it has.
     let mut scans = FuturesUnordered::from_iter(validators.iter().map(|&validator| {
-        let feed = open_feed(&client.pin_validator(validator), feed.cursor(), false);
+        let feed = open_feed(&client.pin_validator(validator), feed.position(), false);
         scan_available_blocks(feed, signer, end_height)
     }));
     let (mut usable_count, mut gap_ends) = (validators.len(), Vec::new());
@@ -281,7 +281,7 @@ async fn scan_available_blocks(
         match scan_feed(&mut feed, signer, end_height, &mut entries).await {
             Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                 match feed.skip_pruned_blocks().await {
-                    Ok(true) => gap_end = feed.cursor().height.previous().min(end_height),
+                    Ok(true) => gap_end = feed.position().height.previous().min(end_height),
                     result => break result.and(Err(error)),
                 }
             }
@@ -297,7 +297,7 @@ async fn scan_feed(
     end_height: Height,
     entries: &mut Entries,
 ) -> Result<(), ClientError> {
-    while feed.cursor().height <= end_height {
+    while feed.position().height <= end_height {
         for entry in feed.next_final_page().await? {
             if entry.participant == signer
                 && entry.reference.is_none()

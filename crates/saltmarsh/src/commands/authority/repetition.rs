@@ -27,7 +27,7 @@ pub async fn find_equal_transfer(
     let mut feed = search.open_feed(client, Cursor::default(), true);
     let result = match search.scan_feed(&mut feed).await {
         Err(error) if lacks_history(&error) && accept_pruned_history => {
-            search.scan_validators(client, feed.cursor()).await
+            search.scan_validators(client, feed.position()).await
         }
         Err(error) if lacks_history(&error) => {
             return Err(error).context(
@@ -61,7 +61,7 @@ struct Search {
 impl Search {
     fn open_feed(&self, client: &Client, cursor: Cursor, confirm_completeness: bool) -> Feed {
         client.open_feed(FeedOptions {
-            cursor,
+            cursor: cursor.height.into(),
             participant: Some(ParticipantId::AUTHORITY),
             reference: self.transfer.reference,
             confirm_completeness,
@@ -70,7 +70,7 @@ impl Search {
     }
 
     async fn scan_feed(&self, feed: &mut Feed) -> Result<Option<FeedEntry>, ClientError> {
-        while feed.cursor().height <= self.end_height {
+        while feed.position().height <= self.end_height {
             let mut entries = feed.next_final_page().await?.into_iter();
             // As in the ledger's record, options do not distinguish two transfers.
             let is_equal = |entry: &FeedEntry| {
@@ -127,7 +127,7 @@ impl Search {
                     Err(error) if is_pruned(&error) && feed.skip_pruned_blocks().await? => {}
                     Err(error) if lacks_history(&error) => {
                         let height = self
-                            .find_readable_height(&client, feed.cursor().height)
+                            .find_readable_height(&client, feed.position().height)
                             .await?;
                         feed = self.open_feed(&client, Cursor::from_height(height), false);
                     }

@@ -425,7 +425,7 @@ async fn a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan() {
         .client()
         .pin_validator(ValidatorId(0))
         .open_feed(FeedOptions {
-            cursor: Cursor::from_height(gap_end),
+            cursor: gap_end.into(),
             ..Default::default()
         });
     page_count.store(0, Ordering::SeqCst);

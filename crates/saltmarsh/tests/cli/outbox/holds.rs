@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use saltmarsh_client::outbox::{ContentQuery, OutboxError};
-use saltmarsh_client::{
-    AccountStatus, ClientError, Cursor, HoldOutcome, Outcome, Resolution, SubmitError,
-};
+use saltmarsh_client::{AccountStatus, ClientError, HoldOutcome, Outcome, Resolution, SubmitError};
 
 use super::*;
 use crate::support::{INITIAL_BALANCE, TIMEOUT};
@@ -227,7 +225,6 @@ async fn only_a_closing_resolution_in_the_own_feed_ends_a_hold() {
 /// Rejects the first hold of every third reference, ignores the first of another third, and accepts all others.
 async fn resolve_incoming_holds(payee: Participant) {
     let mut feed = payee.client().open_feed(FeedOptions {
-        cursor: Cursor::default(),
         participant: Some(payee.id()),
         include_holds: true,
         ..FeedOptions::default()

@@ -158,7 +158,7 @@ pub async fn read_feed(participant: &Participant) -> Vec<FeedEntry> {
         ..FeedOptions::default()
     });
     let mut entries = Vec::new();
-    while feed.cursor().height <= end_height {
+    while feed.position().height <= end_height {
         entries.extend(feed.next_page(false).await.unwrap());
     }
     entries

@@ -149,7 +149,7 @@ async fn a_head_reveals_an_omission_that_precedes_version_5() {
         ..FeedOptions::default()
     });
     let mut cursors = Vec::new();
-    while feed.cursor() <= later.cursor {
+    while feed.position() <= later.cursor {
         cursors.extend(
             feed.next_final_page()
                 .await
