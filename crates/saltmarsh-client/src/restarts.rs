@@ -34,9 +34,17 @@ fn build_history_request() -> Request {
     Request::new(paths::RESTARTS, &[], ()).with_bulk_lane(MAX_RESTART_HISTORY_BYTES)
 }
 
+/// The route is public. Release 0.4.0 checks the token before it finds that the route is unknown.
+fn lacks_route(error: &ClientError) -> bool {
+    matches!(
+        error.code(),
+        Some(ErrorCode::NotFound | ErrorCode::Unauthenticated)
+    )
+}
+
 async fn request_history(endpoint: Arc<Endpoint>) -> Result<Answer, ClientError> {
     let response = match endpoint.send_request(&build_history_request()).await {
-        Err(error) if error.code() == Some(ErrorCode::NotFound) => None,
+        Err(error) if lacks_route(&error) => None,
         result => Some(result?),
     };
     let history = response.as_ref().map(Response::decode_body).transpose()?;
@@ -82,7 +90,7 @@ impl Client {
         let decode_body = |response: Response| async move { response.decode_body() };
         let read = self.execute_read(&request, ReadPolicy::default(), decode_body);
         let stated: RestartHistory = match read.await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(known),
+            Err(error) if lacks_route(&error) => return Ok(known),
             result => result?,
         };
         Ok(match stated.extends(&known) {
