@@ -16,6 +16,7 @@ fn main() {
         ("Bytes", "HexBytesSchema"),
         ("Cursor", "CursorSchema"),
         ("Digest", "DigestSchema"),
+        ("FeedCursor", "FeedCursorSchema"),
         ("NetworkId", "DigestSchema"),
         ("Outcome", "OutcomeSchema"),
         ("PublicKey", "PublicKeySchema"),

@@ -45,6 +45,8 @@ pub enum ErrorCode {
     RequestTimeout,
     /// The validator's operator has pruned the requested blocks.
     HistoryPruned,
+    /// The feed's cursor is of another chain, as after a restart with data loss.
+    ChainReplaced,
     RequestTooLarge,
     UnsupportedMediaType,
     RateLimited,
@@ -78,6 +80,7 @@ impl ErrorCode {
             | Self::CheckpointNotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
+            Self::ChainReplaced => 409,
             Self::HistoryPruned => 410,
             Self::RequestTooLarge => 413,
             Self::UnsupportedMediaType => 415,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "openapi")]
 use crate::schema::*;
-use crate::{Amount, AsString, ClaimRequest, TotalAmount};
+use crate::{Amount, AsString, ClaimRequest, FeedCursor, TotalAmount};
 
 /// The number of entries in a feed or statement page without `limit`.
 pub const DEFAULT_PAGE_ENTRIES: u32 = 1000;
@@ -21,8 +21,8 @@ pub const MAX_PAGE_ENTRIES: u32 = 10_000;
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
 #[serde(deny_unknown_fields)]
 pub struct FeedQuery {
-    /// The first position to return, inclusive; by default the start of the ledger.
-    pub cursor: Option<Cursor>,
+    /// The first position to return, inclusive: a `next_cursor`, or a height. By default the start of the ledger.
+    pub cursor: Option<FeedCursor>,
     /// Matches transfers that this participant signed, and those whose payer or payee it owns if
     /// their outcome is `settled`, `held` or `hold_rejected`.
     pub participant: Option<ParticipantId>,
@@ -68,7 +68,7 @@ impl FeedQuery {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedEntry {
-    /// The position of this entry. To resume after it, add 1 to the index.
+    /// The position of this entry. It names no chain, so resume with `next_cursor`.
     pub cursor: Cursor,
     pub timestamp_ms: u64,
     /// The batch's signer. For a resolution, that is the payee's owner.
@@ -223,7 +223,7 @@ pub struct FeedPage {
     pub entries: Vec<FeedEntry>,
     /// The first position that was not scanned. It advances on empty pages too, and its height is
     /// above `finalized_height` once the whole ledger is scanned.
-    pub next_cursor: Cursor,
+    pub next_cursor: FeedCursor,
     pub finalized_height: Height,
 }
 

@@ -80,6 +80,11 @@ define_schemas! {
         "42:0",
     );
     DigestSchema = build_string("A SHA-256 digest.", "^[0-9a-fA-F]{64}$", &"5f".repeat(32));
+    FeedCursorSchema = build_string(
+        "`HEIGHT:INDEX`, followed by `@TAG` above the height of a restart. A request may give only `HEIGHT`.",
+        "^[0-9]+(:[0-9]+(@[0-9a-f]{16})?)?$",
+        "42:0",
+    );
     HexBytesSchema = build_string("Two hexadecimal digits per byte.", "^[0-9a-fA-F]*$", "39a1");
     PublicKeySchema = build_string(
         "The scheme's name, a colon, and the key in hexadecimal.",

@@ -228,8 +228,10 @@ impl Feed {
     ) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
         let (client, options, cursor) = (&self.client, &self.options, self.next_position);
         let participant_filter = self.participant_filter.as_ref();
+        let known_restarts = || client.shared.finality.get_restart_history();
+        let restarts = self.restarts.clone().unwrap_or_else(known_restarts);
         let query = FeedQuery {
-            cursor: Some(cursor),
+            cursor: Some(FeedCursor::new(cursor, &restarts)),
             participant: options.participant,
             account: options.account,
             include_rejected: options.include_rejected.then_some(true),
@@ -268,7 +270,7 @@ impl Feed {
                 verify_entries(client, &page, &response).await?;
             }
             // Idle networks finalize empty blocks, so a cursor that does not advance means lag.
-            if should_wait && page.next_cursor == cursor {
+            if should_wait && page.next_cursor.position == cursor {
                 client
                     .shared
                     .dispatch
@@ -279,7 +281,7 @@ impl Feed {
         // A page that ends here has all the blocks that are known to be final.
         let end_cursor = Cursor::from_height(query.min_height.unwrap_or_default().next());
         let get_target = |pages: &[(ValidatorId, FeedPage)]| {
-            let cursors = pages.iter().map(|(_, page)| page.next_cursor);
+            let cursors = pages.iter().map(|(_, page)| page.next_cursor.position);
             cursors.max().unwrap_or_default().min(end_cursor)
         };
         let get_demand = |pages: &[(ValidatorId, FeedPage)], required_count: usize| {
@@ -287,15 +289,17 @@ impl Feed {
                 return Demand::Required(required_count - pages.len());
             }
             let target = get_target(pages);
-            let sufficient = pages.iter().filter(|(_, page)| page.next_cursor >= target);
+            let sufficient = pages
+                .iter()
+                .filter(|(_, page)| page.next_cursor.position >= target);
             Demand::for_honest_majority(pages.len(), sufficient.count(), required_count)
         };
         let read = client.collect_on_demand(&request, policy, check_response, get_demand);
         let (mut pages, required_count) = self.continuity.check_read(client, read.await).await?;
-        pages.sort_by_key(|(_, page)| Reverse(page.next_cursor));
+        pages.sort_by_key(|(_, page)| Reverse(page.next_cursor.position));
         let (source, next_cursor) = pages
             .get(required_count - 1)
-            .map(|(validator, page)| (*validator, page.next_cursor))
+            .map(|(validator, page)| (*validator, page.next_cursor.position))
             .expect("the demand includes required_count pages");
         // Only a proven page may advance within protocol version 5.
         let first_proven_cursor = self
@@ -389,22 +393,25 @@ fn check_page(
         min_cursor = entry.cursor.next();
     }
     let max_cursor = Cursor::from_height(page.finalized_height.next()).max(cursor);
-    if !(min_cursor..=max_cursor).contains(&page.next_cursor) {
+    if !(min_cursor..=max_cursor).contains(&page.next_cursor.position) {
         return Err(format!(
             "next_cursor {} is outside the range {min_cursor} to {max_cursor}",
-            page.next_cursor
+            page.next_cursor.position
         ));
     }
-    if page.entries.is_empty() && page.next_cursor.index > 0 && page.next_cursor != cursor {
+    if page.entries.is_empty()
+        && page.next_cursor.position.index > 0
+        && page.next_cursor.position != cursor
+    {
         return Err(format!(
             "next_cursor {} of an empty page is inside a block",
-            page.next_cursor
+            page.next_cursor.position
         ));
     }
-    if page.next_cursor == cursor && cursor < max_cursor {
+    if page.next_cursor.position == cursor && cursor < max_cursor {
         return Err(format!(
             "next_cursor {} does not advance at finalized_height {}",
-            page.next_cursor, page.finalized_height
+            page.next_cursor.position, page.finalized_height
         ));
     }
     Ok(())
@@ -440,7 +447,7 @@ async fn verify_page(
     }
     Ok(FeedPage {
         entries,
-        next_cursor,
+        next_cursor: next_cursor.into(),
         finalized_height,
     })
 }

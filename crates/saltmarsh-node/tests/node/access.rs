@@ -315,7 +315,10 @@ async fn feed_cursor_does_not_reveal_the_blocks_of_a_foreign_account() {
     for account in [1, 2] {
         let query = format!("participant=1&account={account}");
         let page: FeedPage = fetch_json(build_query(&endpoint, paths::FEED, &query)).await;
-        assert_eq!(page.next_cursor.height, height, "account {account}");
+        assert_eq!(
+            page.next_cursor.position.height, height,
+            "account {account}"
+        );
     }
 }
 

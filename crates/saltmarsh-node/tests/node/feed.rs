@@ -103,7 +103,7 @@ async fn filters_entries_and_advances_on_empty_pages() {
         let page = fetch_page(&endpoint, query).await;
         assert_eq!(list_amounts(&page.entries), expected, "{query}");
         assert_eq!(
-            page.next_cursor,
+            page.next_cursor.position,
             Cursor::from_height(page.finalized_height.next())
         );
         assert!(
@@ -117,6 +117,7 @@ async fn filters_entries_and_advances_on_empty_pages() {
         fetch_page(&endpoint, &format!("cursor={cursor}"))
             .await
             .next_cursor
+            .position
             .to_string(),
         cursor
     );
@@ -146,7 +147,7 @@ async fn slow_reconnecting_consumer_gets_each_of_4000_credits_once() {
         let page = stream.read_page().await;
         entries.extend(page.entries);
         page_count += 1;
-        if page.next_cursor.height > height {
+        if page.next_cursor.position.height > height {
             break;
         } else if page_count % 5 == 0 {
             stream = EventStream::open(
@@ -292,7 +293,7 @@ async fn pruned_history_is_an_error_and_later_statements_still_reconcile() {
     })
     .await;
     assert_eq!(
-        fetch_page(&endpoint, "").await.next_cursor,
+        fetch_page(&endpoint, "").await.next_cursor.position,
         Cursor::from_height(height)
     );
     for request in [

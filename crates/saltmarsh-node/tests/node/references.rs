@@ -28,7 +28,7 @@ fn sign_payments(cluster: &TestCluster, payments: &[(u32, u64)]) -> Batch {
 async fn find_amounts(endpoint: &Endpoint, query: &str) -> Vec<u64> {
     let query = format!("reference={REFERENCE}&{query}");
     let page: FeedPage = fetch_json(build_query(endpoint, paths::FEED, &query)).await;
-    assert!(page.next_cursor.height > page.finalized_height);
+    assert!(page.next_cursor.position.height > page.finalized_height);
     page.entries.iter().map(|entry| entry.amount).collect()
 }
 
@@ -123,7 +123,7 @@ async fn binary_pages_prove_exactly_the_entries_of_json_pages() {
                 height: verified.block().height(),
                 index: verified.position() as u16,
             };
-            assert!(cursor < page.next_cursor);
+            assert!(cursor < page.next_cursor.position);
             FeedEntry::from_receipt(cursor, verified.block().timestamp_ms(), verified.receipt())
                 .unwrap()
         });

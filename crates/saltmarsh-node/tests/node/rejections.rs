@@ -246,7 +246,7 @@ async fn fetch_delayed_page(endpoint: &Endpoint, filter: &str, end_height: Heigh
             Ok(page) => {
                 (lead_blocks, tip_height) =
                     (lead_blocks + lead_blocks / 2 + 1, page.finalized_height);
-                short_page = (page.next_cursor.height < end_height).then_some(page);
+                short_page = (page.next_cursor.position.height < end_height).then_some(page);
             }
             // The error is `height_not_reached`.
             Err(_) => lead_blocks /= 2,
@@ -281,10 +281,13 @@ async fn delayed_page_ends_early_without_omitting_an_entry_or_revealing_a_reject
         let mut page = fetch_delayed_page(&payee, filter, heights[7]).await;
         if filter == "account=10" {
             let last_height = page.entries.last().unwrap().cursor.height;
-            assert_eq!(page.next_cursor, Cursor::from_height(last_height.next()));
+            assert_eq!(
+                page.next_cursor.position,
+                Cursor::from_height(last_height.next())
+            );
         }
         let mut entries = page.entries;
-        while page.next_cursor.height <= heights[7] {
+        while page.next_cursor.position.height <= heights[7] {
             let query = format!("{filter}&cursor={}", page.next_cursor);
             page = fetch_json(build_query(&payee, paths::FEED, &query)).await;
             entries.extend(&page.entries);

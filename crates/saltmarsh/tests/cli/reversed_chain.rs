@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use saltmarsh_api::files::ClientFile;
-use saltmarsh_api::{ClaimRequest, Cursor};
+use saltmarsh_api::{ClaimRequest, Cursor, FeedPage};
 use saltmarsh_client::*;
 use saltmarsh_types::Height;
 use saltmarsh_types::testing::build_transfer;
@@ -14,6 +14,7 @@ use tokio::task::block_in_place;
 use crate::outbox::omission::{forward_request, start_proxy};
 use crate::restart_records::restart_from_backups;
 use crate::sdk::load_participant;
+use crate::sessions::{read_text, send_request};
 use crate::support::{Network, TIMEOUT, wait_until};
 
 const MAX_CLOCK_SKEW_MS: u64 = 2_000;
@@ -293,4 +294,34 @@ async fn feed_command_refuses_a_cursor_of_a_reversed_chain() {
         read_lines(&receipts[1].cursor.height.to_string()),
         lines[1..]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_routes_refuse_a_cursor_of_a_reversed_chain() {
+    let (mut network, receipt) = prepare_reversal().await;
+    let restart_height = restart_with_data_loss(&mut network);
+    let receipts = [send_transfer(&network).await, send_transfer(&network).await];
+    let token = std::fs::read_to_string(network.get_path("operator.token")).unwrap();
+    let url = &network.generated.genesis.validator_set().members()[0].api_url;
+    let fetch_text = async |path: &str, cursor: String| {
+        let url = format!("{url}{path}?limit=1&cursor={cursor}");
+        let (status, body) = send_request(url, token.trim(), Vec::new()).await;
+        (status, read_text(body).await)
+    };
+    for path in [api::paths::FEED, api::paths::FEED_STREAM] {
+        let (status, text) = fetch_text(path, receipt.cursor.next().to_string()).await;
+        assert_eq!(status, 409, "{text}");
+        let advice = format!("resume at cursor {restart_height}:0.");
+        assert!(
+            text.contains("chain_replaced") && text.contains(&advice),
+            "{text}"
+        );
+    }
+    let mut cursor = format!("{restart_height}:0");
+    for receipt in receipts {
+        let (_, text) = fetch_text(api::paths::FEED, cursor).await;
+        let page: FeedPage = serde_json::from_str(&text).unwrap();
+        assert_eq!(page.entries[0].cursor, receipt.cursor);
+        cursor = page.next_cursor.to_string();
+    }
 }

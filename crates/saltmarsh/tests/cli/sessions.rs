@@ -42,7 +42,7 @@ impl Network {
 }
 
 /// Sends a POST if `body` is not empty.
-async fn send_request(url: String, token: &str, body: Vec<u8>) -> (u16, Incoming) {
+pub async fn send_request(url: String, token: &str, body: Vec<u8>) -> (u16, Incoming) {
     let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
     let request = http::Request::builder()
         .method(if body.is_empty() { "GET" } else { "POST" })
@@ -55,7 +55,7 @@ async fn send_request(url: String, token: &str, body: Vec<u8>) -> (u16, Incoming
     (response.status().as_u16(), response.into_body())
 }
 
-async fn read_text(body: Incoming) -> String {
+pub async fn read_text(body: Incoming) -> String {
     let body = timeout(TIMEOUT, body.collect()).await.unwrap().unwrap();
     String::from_utf8(body.to_bytes().into()).unwrap()
 }

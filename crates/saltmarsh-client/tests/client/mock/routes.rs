@@ -136,7 +136,7 @@ impl MockValidator {
             Behavior::HideLaterBlocks if path == paths::BATCHES => ErrorCode::InvalidSignature,
             Behavior::PruneBelow(height) if path == paths::FEED => {
                 let query = Query::<FeedQuery>::try_from_uri(uri).unwrap();
-                (query.cursor?.height.0 < height).then_some(ErrorCode::HistoryPruned)?
+                (query.cursor?.position.height.0 < height).then_some(ErrorCode::HistoryPruned)?
             }
             _ => return None,
         };
@@ -539,9 +539,10 @@ async fn get_authority(validator: Validator) -> Json<AuthorityResponse> {
 
 async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: HeaderMap) -> Response {
     let state = validator.ledger.state();
+    let cursor = query.cursor.unwrap_or_default().position;
     let mut entries = state.list_entries();
     if validator.get_behavior() != Behavior::RepeatFeedEntries {
-        entries.retain(|entry| Some(entry.cursor) >= query.cursor);
+        entries.retain(|entry| entry.cursor >= cursor);
     }
     if validator.get_behavior() != Behavior::IgnoreFeedFilters {
         // In the feed tests, the signer of a transfer also owns its accounts, except `OPENED_ACCOUNT`.
@@ -569,11 +570,11 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: Header
         Behavior::OmitFeedEntries => entries.clear(),
         Behavior::HideLaterBlocks => {
             (entries, finalized_height) = (Vec::new(), Height(1));
-            next_cursor = Cursor::from_height(Height(2)).max(query.cursor.unwrap());
+            next_cursor = Cursor::from_height(Height(2)).max(cursor);
         }
         Behavior::ShortenFeedPages => {
             entries.clear();
-            next_cursor = Cursor::from_height(query.cursor.unwrap().height.next()).min(end_cursor);
+            next_cursor = Cursor::from_height(cursor.height.next()).min(end_cursor);
         }
         Behavior::OutdatedFeedCertificate => {
             finalized_height = finalized_height.min(next_cursor.height)
@@ -583,7 +584,7 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: Header
     if !is_proven {
         return Json(FeedPage {
             entries,
-            next_cursor,
+            next_cursor: next_cursor.into(),
             finalized_height,
         })
         .into_response();

@@ -12,8 +12,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use saltmarsh_api::{
-    BINARY_CONTENT_TYPE, Cursor, ErrorCode, FeedPage, FeedQuery, JSON_CONTENT_TYPE, MAX_WAIT_MS,
-    ProvenFeedPage, paths,
+    BINARY_CONTENT_TYPE, Cursor, ErrorCode, FeedCursor, FeedPage, FeedQuery, JSON_CONTENT_TYPE,
+    MAX_WAIT_MS, ProvenFeedPage, paths,
 };
 use saltmarsh_types::{AccountId, Encode, Outcome, ParticipantId, Transfer};
 use tokio::time::{Instant, timeout_at};
@@ -130,7 +130,7 @@ impl PageFormat {
             let page =
                 scan_page(reader, query, cursor, limit, wait_time, Some(&mut prover)).await?;
             let proven = ProvenFeedPage {
-                next_cursor: page.next_cursor,
+                next_cursor: page.next_cursor.position,
                 claims: prover.build_claims(),
             };
             return Ok((page, proven.to_bytes()));
@@ -173,13 +173,20 @@ impl Consumer {
         }
         let limit = check_page_limit(query.limit)?;
         let wait_ms = check_range("wait_ms", query.wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
-        authorize_filter(&context.wait_for_height(query.min_height).await?, &query)?;
+        let reader = context.wait_for_height(query.min_height).await?;
+        authorize_filter(&reader, &query)?;
+        let cursor = query.cursor.unwrap_or_default();
+        // A proven page has no field for the incarnation. Its reader compares the restart records itself.
+        if !matches!(format, PageFormat::Proven) {
+            (cursor.check_chain(&reader.block_store().restart_history()))
+                .map_err(|error| ApiError::new(ErrorCode::ChainReplaced, error))?;
+        }
         Ok(Self {
             _permit: context.reserve_units(&context.api.scans, 1)?,
             context,
             query,
             format,
-            cursor: query.cursor.unwrap_or_default(),
+            cursor: cursor.position,
             limit,
             max_wait: Duration::from_millis(wait_ms),
             requested_at,
@@ -217,10 +224,10 @@ impl Consumer {
                     let (page, bytes) = format
                         .build_page(&reader, &query, cursor, limit, wait_time)
                         .await?;
-                    let is_idle =
-                        page.entries.is_empty() && page.next_cursor.height > page.finalized_height;
+                    let is_idle = page.entries.is_empty()
+                        && page.next_cursor.position.height > page.finalized_height;
                     let bytes = reader.context.reserve_response_bytes(bytes)?;
-                    Ok((bytes, page.next_cursor, is_idle))
+                    Ok((bytes, page.next_cursor.position, is_idle))
                 });
             let (bytes, next_cursor, is_idle) = scan.await?;
             self.cursor = next_cursor;
@@ -301,7 +308,7 @@ async fn scan_page(
     };
     Ok(FeedPage {
         entries,
-        next_cursor,
+        next_cursor: FeedCursor::new(next_cursor, &reader.block_store().restart_history()),
         finalized_height: reader.height(),
     })
 }

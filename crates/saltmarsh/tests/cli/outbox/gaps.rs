@@ -138,7 +138,7 @@ async fn serve_minimal_page(validator_url: String, request: Request<Incoming>) -
     tokio::time::sleep(Duration::from_millis(250)).await;
     let page = FeedPage {
         entries: Vec::new(),
-        next_cursor: Cursor::from_height(height.next()),
+        next_cursor: Cursor::from_height(height.next()).into(),
         finalized_height,
     };
     Ok(Response::new(serde_json::to_vec(&page)?.into()))
@@ -407,7 +407,7 @@ async fn a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan() {
             page_count.fetch_add(1, Ordering::SeqCst);
             let page = FeedPage {
                 entries: Vec::new(),
-                next_cursor: Cursor::from_height(height.max(gap_end)),
+                next_cursor: Cursor::from_height(height.max(gap_end)).into(),
                 finalized_height: gap_end.previous(),
             };
             Ok(Response::new(serde_json::to_vec(&page)?.into()))
