@@ -123,7 +123,7 @@ async fn binary_pages_prove_exactly_the_entries_of_json_pages() {
                 height: verified.block().height(),
                 index: verified.position() as u16,
             };
-            assert!(cursor < page.next_cursor.position);
+            assert!(cursor < page.next_cursor);
             FeedEntry::from_receipt(cursor, verified.block().timestamp_ms(), verified.receipt())
                 .unwrap()
         });
