@@ -16,10 +16,10 @@ use saltmarsh_crypto::{Digest, generate_seed, hash_bytes};
 use saltmarsh_types::Epoch;
 use tokio::time::Instant;
 
+use crate::backoff::create_generator;
 use crate::client::SharedState;
 use crate::endpoint::{AddressVerifier, Endpoint, VerificationError};
 use crate::finality::build_transition_request;
-use crate::retry::create_generator;
 use crate::{Client, ClientError, Request};
 
 /// How long a new connection waits for the epochs of the other validators.

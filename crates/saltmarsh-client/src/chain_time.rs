@@ -3,20 +3,18 @@
 //! A certified timestamp is a lower bound of the time of every later block, so no validator can move
 //! it forward. Withholding recent certificates can hold it back, so several validators are asked.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltmarsh_api::{NetworkResponse, ReadQuery, paths};
 use saltmarsh_types::{BatchId, Height};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use crate::client::SharedState;
 use crate::confirmation::Demand;
 use crate::hedge::ReadPolicy;
-use crate::task::BackgroundTask;
+use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError, Request, Response};
 
 /// How many validators are asked for their latest block, unless fewer include an honest one.
@@ -27,8 +25,6 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The first advance of the height can consist of blocks from before the stall.
 const REQUIRED_ADVANCE_COUNT: usize = 2;
-/// An ID that is forgotten counts as possibly submitted.
-const MAX_UNSENT_IDS: usize = 4096;
 
 /// Returns a new random batch ID with the time of the local clock, for signing without a network.
 /// If that clock is wrong, the batch expires or is not valid yet: prefer
@@ -42,81 +38,6 @@ fn build_random_id(timestamp_ms: u64) -> BatchId {
     BatchId::new(timestamp_ms, std::array::from_fn(|index| seed[index]))
 }
 
-pub(crate) fn get_unix_time_ms() -> u64 {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    unix_time.as_millis() as u64
-}
-
-/// The highest certified timestamp, and how far the chain may have advanced beyond it.
-#[derive(Debug, Default)]
-struct Estimate {
-    timestamp_ms: u64,
-    /// When the chain's time was `timestamp_ms`; `None` before the first refresh.
-    current_at: Option<Instant>,
-    /// The monotonic and the Unix time of the last refresh.
-    refreshed_at: Option<(Instant, u64)>,
-}
-
-impl Estimate {
-    /// An old certificate reduces the lag only by as much as it raises `timestamp_ms`.
-    fn record_timestamp(&mut self, timestamp_ms: u64, now: Instant) {
-        let advance = Duration::from_millis(timestamp_ms.saturating_sub(self.timestamp_ms));
-        self.timestamp_ms = self.timestamp_ms.max(timestamp_ms);
-        if let Some(current_at) = &mut self.current_at {
-            *current_at += advance.min(now - *current_at);
-        }
-    }
-
-    fn record_refresh(&mut self, now: Instant, unix_time_ms: u64) {
-        self.current_at = Some(now);
-        self.refreshed_at = Some((now, unix_time_ms));
-    }
-
-    /// A step of the Unix time counts as lag, because the monotonic clock stops while the machine
-    /// is suspended.
-    fn get_lag(&self, now: Instant, unix_time_ms: u64) -> Duration {
-        let (Some(current_at), Some((refreshed_at, refreshed_at_ms))) =
-            (self.current_at, self.refreshed_at)
-        else {
-            return Duration::MAX;
-        };
-        let expected_ms = refreshed_at_ms + (now - refreshed_at).as_millis() as u64;
-        now - current_at + Duration::from_millis(unix_time_ms.abs_diff(expected_ms))
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct ChainTime {
-    estimate: Mutex<Estimate>,
-    /// Held during a refresh, so that concurrent callers share it.
-    refresh_lock: tokio::sync::Mutex<()>,
-    /// The error of the last refresh, for the callers that never get the lock.
-    refresh_error: Mutex<Option<ClientError>>,
-    refresher: BackgroundTask,
-    /// The latest generated IDs that the client has not submitted.
-    unsent_ids: Mutex<BTreeSet<BatchId>>,
-}
-
-impl ChainTime {
-    /// Records the timestamp of a block whose certificate is verified.
-    pub fn record_timestamp(&self, timestamp_ms: u64) {
-        self.estimate
-            .lock()
-            .record_timestamp(timestamp_ms, Instant::now());
-    }
-
-    /// Returns whether this client generated `id`, and has not submitted it before.
-    pub fn take_unsent_id(&self, id: BatchId) -> bool {
-        self.unsent_ids.lock().remove(&id)
-    }
-
-    fn get_lag(&self) -> Duration {
-        self.estimate
-            .lock()
-            .get_lag(Instant::now(), get_unix_time_ms())
-    }
-}
-
 impl Client {
     /// Returns a new random batch ID that is valid in the next block, whatever the local clock shows.
     ///
@@ -127,11 +48,7 @@ impl Client {
         let max_skew_ms = self.genesis().parameters().max_clock_skew_ms;
         let latest_ms = certified_ms.saturating_add(max_skew_ms);
         let id = build_random_id(get_unix_time_ms().clamp(certified_ms, latest_ms));
-        let mut unsent_ids = self.shared.chain_time.unsent_ids.lock();
-        unsent_ids.insert(id);
-        if unsent_ids.len() > MAX_UNSENT_IDS {
-            unsent_ids.pop_first();
-        }
+        self.shared.chain_time.add_unsent_id(id);
         Ok(id)
     }
 
@@ -143,7 +60,7 @@ impl Client {
         chain_time
             .refresher
             .start_task(|| run_refresher(Arc::downgrade(&self.shared)));
-        Ok(chain_time.estimate.lock().timestamp_ms)
+        Ok(chain_time.get_timestamp_ms())
     }
 
     /// Returns the `deadline_ms` of a transfer that must execute within `timeout`.
@@ -215,10 +132,7 @@ impl Client {
             // All the sources may be faulty.
             self.poll_validators().await;
         }
-        chain_time
-            .estimate
-            .lock()
-            .record_refresh(Instant::now(), get_unix_time_ms());
+        chain_time.record_refresh();
         Ok(())
     }
 
@@ -268,36 +182,5 @@ async fn run_refresher(shared: Weak<SharedState>) {
         let _ = client.refresh_time(batch_ttl / 4).await;
         drop(client);
         tokio::time::sleep(batch_ttl / 24).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lag_grows_with_time_and_clock_steps_and_shrinks_with_certified_progress() {
-        let (started_at, mut estimate) = (Instant::now(), Estimate::default());
-        let get_instant = |elapsed_s| started_at + Duration::from_secs(elapsed_s);
-        let get_lag_s = |estimate: &Estimate, elapsed_s, unix_time_s: u64| {
-            let lag = estimate.get_lag(get_instant(elapsed_s), unix_time_s * 1000);
-            lag.as_secs()
-        };
-        estimate.record_timestamp(500_000, started_at);
-        assert_eq!(get_lag_s(&estimate, 0, 0), u64::MAX);
-        estimate.record_refresh(started_at, 0);
-        assert_eq!(get_lag_s(&estimate, 30, 30), 30);
-
-        // A certificate that is 28 s old, and an even older one.
-        estimate.record_timestamp(502_000, get_instant(30));
-        estimate.record_timestamp(400_000, get_instant(30));
-        assert_eq!(get_lag_s(&estimate, 30, 30), 28);
-
-        // The chain's time steps ahead, and then stands still.
-        estimate.record_timestamp(9_000_000, get_instant(30));
-        assert_eq!(get_lag_s(&estimate, 40, 40), 10);
-
-        // The machine was suspended for an hour.
-        assert_eq!(get_lag_s(&estimate, 40, 3_640), 3_610);
     }
 }

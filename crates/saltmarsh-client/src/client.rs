@@ -1,5 +1,6 @@
 //! The client handle and the state that its requests share.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,18 +8,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use saltmarsh_api::files::ClientFile;
-use saltmarsh_types::{Genesis, Height, ParticipantId, TokenBucket, ValidatorId, ValidatorSet};
+use saltmarsh_types::{
+    Genesis, Height, ParticipantId, RateLimit, TokenBucket, ValidatorId, ValidatorSet,
+};
 use tokio::time::Instant;
 
-use crate::chain_time::ChainTime;
 use crate::dispatch::Dispatch;
-use crate::epoch::EpochTracker;
-use crate::expiry::ExpiryRanges;
-use crate::finality::Finality;
-use crate::hedge::READ_HEDGE_LIMIT;
-use crate::owners::{OwnerDirectory, RecentOwners};
-use crate::reversal::RestartLinks;
+use crate::expiry_ranges::ExpiryRanges;
+use crate::finality_cache::Finality;
+use crate::owner_directory::{OwnerDirectory, RecentOwners};
+use crate::task::BackgroundTask;
+use crate::time_estimate::ChainTime;
 use crate::{ClientOptions, ConfigError, Signer, read_genesis};
+
+/// Hedged reads add load to a network that may be slow because it is overloaded.
+const READ_HEDGE_LIMIT: RateLimit = RateLimit::new(20, 200);
 
 /// A connection to a network. Clones share connections, validator health and verified
 /// certificates, so a process needs one client.
@@ -33,7 +37,9 @@ pub(crate) struct SharedState {
     pub options: ClientOptions,
     pub dispatch: Arc<Dispatch>,
     pub finality: Finality,
-    pub epoch_tracker: EpochTracker,
+    /// When the last poll for the epoch succeeded. It is held during a poll, so that concurrent callers share it.
+    pub epoch_confirmed_at: tokio::sync::Mutex<Option<Instant>>,
+    pub url_updater: BackgroundTask,
     /// When a failed pinned read last caused a poll. It is held during that poll.
     pub move_searched_at: tokio::sync::Mutex<Option<Instant>>,
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
@@ -41,7 +47,9 @@ pub(crate) struct SharedState {
     /// When [`Client::update_restart_history`] last received the records, also by
     /// [`Client::get_newest_time_ms`]. It is held meanwhile.
     pub restarts_checked_at: tokio::sync::Mutex<Option<(Instant, u64)>>,
-    pub restart_links: RestartLinks,
+    /// By record number, the lowest `timestamp_ms` of a certificate that descends from the restart block.
+    /// The blocks that the record reverses have lower ones.
+    pub restart_links: Mutex<BTreeMap<u64, u64>>,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
     pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
@@ -59,11 +67,12 @@ impl Client {
         let shared = SharedState {
             dispatch: Dispatch::new(&genesis, &options)?,
             finality: Finality::new(genesis.clone()),
-            epoch_tracker: EpochTracker::default(),
+            epoch_confirmed_at: Default::default(),
+            url_updater: BackgroundTask::default(),
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
             restarts_checked_at: Default::default(),
-            restart_links: RestartLinks::default(),
+            restart_links: Default::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),

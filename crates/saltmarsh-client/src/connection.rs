@@ -5,6 +5,7 @@
 mod single_use;
 mod stream_limit;
 
+use std::convert::Infallible;
 use std::error::Error;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::Uri;
+use http_body_util::combinators::BoxBody;
 use http_body_util::{Either, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
@@ -31,7 +33,6 @@ use self::single_use::{BoxError, ConnectionClosed, SingleUseConnector};
 pub(crate) use self::stream_limit::StreamLimit;
 use crate::ConfigError;
 use crate::credential_files::WatchedFile;
-use crate::stream::StreamBody;
 
 /// The addresses of one family share this time. The other family is dialed after 300 ms.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -46,7 +47,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 /// Cancelled streams whose late frames are ignored. Every losing copy of a request is cancelled.
 const MAX_RESET_STREAMS: usize = 16_384;
 
-pub(crate) type RequestBody = Either<Full<Bytes>, StreamBody>;
+/// A complete body, or that of a duplex stream.
+pub(crate) type RequestBody = Either<Full<Bytes>, BoxBody<Bytes, Infallible>>;
 
 /// Sends requests to one server over one connection, which it opens on demand.
 pub(crate) type HttpClient =

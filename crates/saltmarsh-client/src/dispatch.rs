@@ -18,11 +18,11 @@ use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
+use crate::backoff::get_retry_delay;
 use crate::client::SharedState;
 use crate::mailbox::{Event, Mailbox};
 use crate::observer::Observation;
 use crate::pool::Pool;
-use crate::retry::get_retry_delay;
 use crate::stream::{Link, StreamEntry};
 use crate::task::BackgroundTask;
 use crate::{ClientError, ClientOptions, ConfigError, Observer, Request, TransportError};

@@ -15,27 +15,19 @@ use saltmarsh_api::{NetworkResponse, paths};
 use saltmarsh_types::{Height, ValidatorId};
 use tokio::time::Instant;
 
-use crate::chain_time::get_unix_time_ms;
+use crate::backoff::get_retry_delay;
 use crate::client::SharedState;
 use crate::confirmation::{Confirmation, is_removed};
 use crate::endpoint::Endpoint;
 use crate::hedge::find_most_common;
 use crate::outage::Outages;
-use crate::retry::get_retry_delay;
-use crate::task::BackgroundTask;
+use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError, Request};
 
 /// How long the result of a poll is used. An epoch's limit of faults must hold this long after its end.
 const POLL_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a poll waits for the other validators if the answers are plausible but not conclusive.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub(crate) struct EpochTracker {
-    /// When the last poll succeeded. It is held during a poll, so that concurrent callers share it.
-    confirmed_at: tokio::sync::Mutex<Option<Instant>>,
-    url_updater: BackgroundTask,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PollMode {
@@ -171,7 +163,7 @@ impl Client {
                 Ok(result) => result?,
                 Err(_) => return Err(poll.build_timeout_error(self)),
             }
-            if let Ok(mut confirmed_at) = self.shared.epoch_tracker.confirmed_at.try_lock() {
+            if let Ok(mut confirmed_at) = self.shared.epoch_confirmed_at.try_lock() {
                 *confirmed_at = Some(Instant::now());
             }
             self.raise_min_height(poll.max_height);
@@ -198,7 +190,7 @@ impl Client {
             }
             let mut poll = Poll::default();
             let confirm = async {
-                let mut confirmed_at = client.shared.epoch_tracker.confirmed_at.lock().await;
+                let mut confirmed_at = client.shared.epoch_confirmed_at.lock().await;
                 if confirmed_at.is_none_or(|time| time.elapsed() > POLL_LIFETIME)
                     || client.shared.dispatch.pool.has_outdated_url()
                 {
@@ -229,7 +221,7 @@ impl Client {
     /// wrong, and would cut the client off from the transition that corrects them.
     pub(crate) fn start_url_update(&self) {
         if self.shared.dispatch.pool.has_outdated_url() {
-            let url_updater = &self.shared.epoch_tracker.url_updater;
+            let url_updater = &self.shared.url_updater;
             url_updater.start_task(|| update_urls(Arc::downgrade(&self.shared)));
         }
     }

@@ -11,6 +11,9 @@ use saltmarsh_types::{
 
 use crate::Institution;
 
+/// Starts the message of the error with which a proxy answers for a stopped validator.
+pub(crate) const BAD_GATEWAY_PREFIX: &str = "the proxy has no server: HTTP status ";
+
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error(transparent)]
@@ -139,7 +142,7 @@ impl ClientError {
     /// Whether a proxy answered as that of a stopped validator does.
     pub(crate) fn is_bad_gateway(&self) -> bool {
         matches!(self, Self::Api { response, .. } if response.code == ErrorCode::Unrecognized
-            && response.message.starts_with(crate::message::BAD_GATEWAY_PREFIX))
+            && response.message.starts_with(BAD_GATEWAY_PREFIX))
     }
 
     /// Whether a validator answered with an error that it would repeat.

@@ -3,7 +3,6 @@
 //! Batches expire in large numbers, so they share ranges. A feed with many receipts is not
 //! downloaded: batches expire during an overload too. See `journal/proven-statements.md`.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -19,16 +18,6 @@ const MARGIN_MS: u64 = 10_000;
 const MAX_RANGE_COUNT: usize = 8;
 /// A server that withholds the proof delays the statements of f + 1 validators by this much.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub(crate) struct ExpiryRanges {
-    /// The latest comes first.
-    ranges: VecDeque<VerifiedRange>,
-    /// The number of restart records when `ranges` were verified. A later restart can reverse them.
-    restart_count: usize,
-    /// The validity of the latest batch without a proof. Batches that overlap it cause no download.
-    unprovable_ms: Option<RangeInclusive<u64>>,
-}
 
 impl Client {
     /// Returns whether the signer's feed proves what `response` states: that the batch with `key` has

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use saltmarsh_api::ErrorCode;
 use saltmarsh_dispatch::Failure;
-use saltmarsh_types::{RateLimit, ValidatorId};
+use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
 use crate::confirmation::{Confirmation, Demand};
@@ -22,8 +22,6 @@ use crate::{Client, ClientError, Request, Response};
 const MAX_SOURCE_FAILURES: usize = 3;
 /// An overdue validator that answers no health check within this time is not waited for.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Hedged reads add load to a network that may be slow because it is overloaded.
-pub(crate) const READ_HEDGE_LIMIT: RateLimit = RateLimit::new(20, 200);
 /// A read is hedged after this time plus two round trips.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// The round trip of a validator that has not answered yet, and the limit for all others.

@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::ClientError;
+use crate::error::BAD_GATEWAY_PREFIX;
 
 /// Holds the claims of the largest batch, a validator set change, in hexadecimal.
 const MAX_INTERACTIVE_RESPONSE_BYTES: usize = 32 << 20;
@@ -19,8 +20,6 @@ const MAX_INTERACTIVE_RESPONSE_BYTES: usize = 32 << 20;
 /// page of 10,000 statement entries 120,000.
 const MAX_JSON_VALUE_COUNT: usize = 1_000_000;
 
-/// Starts the message of the error with which a proxy answers for a stopped validator.
-pub(crate) const BAD_GATEWAY_PREFIX: &str = "the proxy has no server: HTTP status ";
 /// HAProxy's default error page for a backend without a running server has it.
 const HAPROXY_OUTAGE_TEXT: &str = "No server is available to handle this request.";
 

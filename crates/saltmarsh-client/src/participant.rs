@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use saltmarsh_api::files::{ClientFile, FileError};
-use saltmarsh_api::{Cursor, Execution, SupplyResponse};
+use saltmarsh_api::{Execution, SupplyResponse};
 use saltmarsh_crypto::{PublicKey, Signature};
 use saltmarsh_types::{
     AccountId, AccountStatus, Batch, BatchContent, BatchId, BatchKey, Height, Operation, Outcome,
     ParticipantId, Reference, Transfer, build_possession_message, split_linked_groups,
 };
 
-use crate::holds::HoldWatcher;
+use crate::hold_watcher::HoldWatcher;
 use crate::keys::{Passphrase, Signer, load_signer, read_passphrase_file, sign_and_verify};
 use crate::signer_runner::SignerRunner;
-use crate::{Client, ConfigError, SubmitError};
+use crate::{Client, ConfigError, SubmitError, TransferReceipt};
 
 /// A quarter of a block: the signature is 3% of the batch, and it fits beside other batches.
 pub(crate) const TRANSFERS_PER_BATCH: usize = 1000;
@@ -23,34 +23,6 @@ pub(crate) const TRANSFERS_PER_BATCH: usize = 1000;
 const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// How often an operation is signed again after another one took the next unused number.
 const MAX_NUMBERING_RETRIES: usize = 16;
-
-/// The final result of one transfer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[must_use = "a final transfer moved funds only if its outcome is `Settled`"]
-pub struct TransferReceipt {
-    pub batch_key: BatchKey,
-    /// The transfer's index in its batch.
-    pub index: u16,
-    pub cursor: Cursor,
-    pub timestamp_ms: u64,
-    pub outcome: Outcome,
-}
-
-impl TransferReceipt {
-    /// Returns the receipt of the transfer with `index`, which is below the batch's transfer count.
-    pub fn new(batch_key: BatchKey, execution: &Execution, index: usize) -> Self {
-        Self {
-            batch_key,
-            index: index as u16,
-            cursor: Cursor {
-                height: execution.height,
-                index: execution.first_index.saturating_add(index as u16),
-            },
-            timestamp_ms: execution.timestamp_ms,
-            outcome: execution.outcomes[index],
-        }
-    }
-}
 
 /// Splits `transfers` between linked groups only.
 fn split_into_batches(mut transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {

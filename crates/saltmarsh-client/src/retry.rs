@@ -4,36 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use saltmarsh_api::ErrorCode;
 use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
 use crate::ClientError;
+use crate::backoff::{MIN_BACKOFF, compute_backoff, get_retry_delay};
 use crate::dispatch::{Dispatch, classify_failure};
 use crate::endpoint::Endpoint;
 
 /// Failures that are followed by another validator without delay. With a third of the validators
 /// down and no health information, 1 request in 2,000 has more consecutive failures.
 const IMMEDIATE_FAILOVER_COUNT: u32 = 6;
-const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
-pub(crate) const DEFAULT_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// One validator's `retry_after_ms` delays the others by at most this much, doubled per refusal.
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(200);
-
-/// Returns how long the validator that caused `error` must not get the same request.
-pub(crate) fn get_retry_delay(error: &ClientError) -> Duration {
-    match error {
-        ClientError::Api { response, .. } => response.retry_after_ms.map(Duration::from_millis),
-        _ => None,
-    }
-    .map_or(DEFAULT_RETRY_DELAY, |delay| {
-        delay.clamp(MIN_BACKOFF, MAX_RETRY_DELAY)
-    })
-}
 
 /// Whether `error` is a refusal because a validator or the network lacks capacity.
 fn is_overload(error: &ClientError) -> bool {
@@ -41,20 +26,6 @@ fn is_overload(error: &ClientError) -> bool {
         error.code(),
         Some(ErrorCode::Overloaded | ErrorCode::RateLimited)
     )
-}
-
-/// Returns a generator for one decision. Forked processes would share the state of a longer-lived
-/// one, and so select the same validators and retry at the same times.
-pub(crate) fn create_generator() -> StdRng {
-    StdRng::from_seed(saltmarsh_crypto::generate_seed())
-}
-
-/// Returns `initial * 2^exponent`, at most `limit`, plus up to 25% of jitter.
-fn compute_backoff(initial: Duration, exponent: u32, limit: Duration) -> Duration {
-    initial
-        .saturating_mul(2u32.saturating_pow(exponent))
-        .min(limit)
-        .mul_f32(create_generator().random_range(1.0..1.25))
 }
 
 #[derive(Default)]

@@ -4,20 +4,14 @@
 //! before the restart, so those certificates age. A recent one therefore needs no request, and an old
 //! one needs current restart records. See `journal/reversed-certificates.md`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use saltmarsh_api::{ErrorCode, ProofQuery, paths};
 use saltmarsh_types::{Digest, Header, Height, RestartRecord, VerifiedFinalization};
 
-use crate::chain_time::get_unix_time_ms;
 use crate::hedge::ReadPolicy;
+use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError, Request, Response};
-
-/// By record number, the lowest `timestamp_ms` of a certificate that descends from the restart block.
-/// The blocks that the record reverses have lower ones.
-pub(crate) type RestartLinks = Mutex<BTreeMap<u64, u64>>;
 
 fn build_reversal_error(header: &Header, source: &Response) -> ClientError {
     let height = header.height;

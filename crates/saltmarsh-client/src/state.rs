@@ -144,7 +144,7 @@ impl Client {
             let height = self.get_read_height();
             if height == min_height {
                 lead_blocks = 0;
-                tokio::time::sleep(crate::retry::DEFAULT_RETRY_DELAY).await;
+                tokio::time::sleep(crate::backoff::DEFAULT_RETRY_DELAY).await;
             } else if height > requested_height {
                 // The chain advances by about this much until the client knows a height, and again
                 // until the last validator has the next request.

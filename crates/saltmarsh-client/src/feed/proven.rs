@@ -17,10 +17,10 @@ use tokio::time::Instant;
 
 use super::page_stream::PageStream;
 use super::{Feed, IDLE_DELAY, LONG_POLL_TIME, matches_filters};
-use crate::chain_time::get_unix_time_ms;
+use crate::backoff::create_generator;
 use crate::hedge::ReadPolicy;
 use crate::ranges::build_range_request;
-use crate::retry::create_generator;
+use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError, Response};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);

@@ -30,7 +30,7 @@ use super::history::{History, Lookup};
 use super::payment::PaymentReceipt;
 use super::pending::HeldCalls;
 use super::scan::LogEnd;
-use crate::holds::HoldWatcher;
+use crate::hold_watcher::HoldWatcher;
 use crate::{Client, ClientError, Feed, FeedOptions};
 
 /// The number of payments in memory that causes a write to the record.

@@ -7,7 +7,7 @@ use saltmarsh_api::{StatementQuery, StatementResponse};
 use saltmarsh_types::AccountId;
 
 use self::confirmed::is_open_ended;
-use crate::chain_time::get_unix_time_ms;
+use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError};
 
 impl Client {

@@ -14,8 +14,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use self::reader::StreamReader;
-pub(crate) use self::writer::{StreamBody, StreamEntry};
-use self::writer::{StreamKind, StreamWriter};
+pub(crate) use self::writer::StreamEntry;
+use self::writer::{StreamBody, StreamKind, StreamWriter};
 use crate::client::SharedState;
 use crate::endpoint::Endpoint;
 

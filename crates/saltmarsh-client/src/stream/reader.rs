@@ -9,6 +9,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http_body_util::Either;
+use http_body_util::combinators::BoxBody;
 use saltmarsh_api::stream::{
     FrameDecoder, MAX_RESPONSE_PAYLOAD_BYTES, Progress, ResponseFrame, StreamQuery,
 };
@@ -174,7 +175,7 @@ impl StreamReader {
         };
         let build_body = || match writer.kind {
             StreamKind::Group => Either::Left(request.build_body()),
-            StreamKind::Duplex => Either::Right(StreamBody::new(writer.clone())),
+            StreamKind::Duplex => Either::Right(BoxBody::new(StreamBody::new(writer.clone()))),
         };
         let mut head = endpoint.start_stream(&request, &build_body).await?;
         if !head.status.is_success() {

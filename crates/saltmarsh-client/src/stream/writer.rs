@@ -211,7 +211,7 @@ impl StreamWriter {
 }
 
 /// The request body of a duplex stream.
-pub(crate) struct StreamBody {
+pub(super) struct StreamBody {
     writer: Arc<StreamWriter>,
     next_write_at: Instant,
     next_probe_at: Instant,

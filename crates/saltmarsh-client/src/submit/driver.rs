@@ -15,11 +15,11 @@ use saltmarsh_types::ValidatorId;
 use super::Target;
 use super::attempt::Status;
 use super::reports::Reports;
+use crate::backoff::{DEFAULT_RETRY_DELAY, get_retry_delay};
 use crate::dispatch::classify_failure;
 use crate::endpoint::Endpoint;
 use crate::hedge::{is_access_error, is_validator_specific};
 use crate::mailbox::{Event, StreamResult};
-use crate::retry::{DEFAULT_RETRY_DELAY, get_retry_delay};
 use crate::{ClientError, SubmitError, TransportError};
 
 /// `None` if the attempt was cancelled.

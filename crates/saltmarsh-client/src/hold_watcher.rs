@@ -14,8 +14,8 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::HoldOutcome;
 use crate::feed::LONG_POLL_TIME;
+use crate::hold_outcome::HoldOutcome;
 use crate::{Client, ClientError, Feed, FeedOptions, TransferReceipt};
 
 /// The number of pages after which their chain is proven even without an expiry.

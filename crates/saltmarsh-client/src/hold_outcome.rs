@@ -23,7 +23,7 @@ pub enum HoldOutcome {
 
 impl HoldOutcome {
     /// Returns `None` unless the resolution with `decision` and `receipt` has closed its hold.
-    pub(super) fn from_resolution(decision: Decision, receipt: TransferReceipt) -> Option<Self> {
+    pub(crate) fn from_resolution(decision: Decision, receipt: TransferReceipt) -> Option<Self> {
         match (receipt.outcome, decision.rejection_reason) {
             (Outcome::Settled, _) => Some(Self::Accepted(receipt)),
             (Outcome::HoldRejected, Some(reason)) => Some(Self::Rejected(receipt, reason)),

@@ -1,9 +1,6 @@
 //! Holds: transfers that reserve their amount until the payee's bank accepts or rejects them.
 //! `examples/two_banks.rs` shows both banks.
 
-mod outcome;
-mod watcher;
-
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -13,9 +10,7 @@ use saltmarsh_types::{
     Transfer, TransferOptions,
 };
 
-pub use outcome::HoldOutcome;
-pub(crate) use watcher::HoldWatcher;
-
+use crate::hold_outcome::HoldOutcome;
 use crate::participant::TRANSFERS_PER_BATCH;
 use crate::{
     ClientError, FeedCursor, FeedOptions, Participant, RangeEnd, RangeStart, SubmitError,
