@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
+use rayon::prelude::*;
 use saltmarsh_sim::{IngressFault, Scenario, ScenarioReport, SdkSummary};
 
 /// The default is the batch rate of the reference workload, in smaller batches.
@@ -27,7 +28,7 @@ fn opens_no_connection_and_sends_fewer_than_two_requests_per_batch_without_fault
 
 #[test]
 fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_faulty() {
-    for fault in IngressFault::value_variants() {
+    IngressFault::value_variants().par_iter().for_each(|fault| {
         let value = fault.to_possible_value().unwrap();
         let arguments = format!("none --duration-s 120 --ingress-fault {}", value.get_name());
         let (report, sdk) = run_scenario(&arguments);
@@ -41,7 +42,7 @@ fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_fault
             "{fault:?}: {report}"
         );
         assert!(sdk.get_requests_per_batch() < 2.0, "{fault:?}: {report}");
-    }
+    });
 }
 
 #[test]
