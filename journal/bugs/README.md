@@ -188,7 +188,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [After a restart with data loss, a resumed payment ignored its own rejection](reversed-height-hides-rejection.md)
 - [A reversed epoch change survived a restart with data loss](reversed-transition-survives-restart.md)
 - [A revoked token kept a long poll open](revoked-token-keeps-long-poll.md)
-- [A feed that resumed from a saved cursor skipped entries](saved-cursor-skips-entries.md)
+- [A feed that resumed from a saved cursor skipped entries after a restart with data loss](saved-cursor-skips-entries.md)
 - [A pending scheme change reinstated stolen keys](scheme-change-reinstates-retired-keys.md)
 - [The scrub and backups skipped the epoch files of pruned windows](scrub-skips-pruned-epochs.md)
 - [A second proposal repeated an issuance, and a repeated submission looked refused](second-proposal-repeats-issuance.md)
