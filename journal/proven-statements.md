@@ -42,6 +42,8 @@ One proof per batch would download the signer's feed of a whole validity period 
 - A range extends 10 s beyond its batch on both sides, and the client keeps eight. In the test, 100 expiries took two requests for pages.
 - A range with over 2,000 receipts is abandoned, as is one that takes over 3 s. Batches whose validity overlaps that one's then use f + 1 validators without another attempt.
   So an overloaded network serves at most one such download per client and validity period.
+- A client with fewer than f + 1 endpoints has no alternative, so only its submission's timeout ends the download. At first the 3 s applied to it too, and a repeated
+  status request cancelled the download. Either made all overlapping batches `Unresolved`, in 2 of 15 test runs under CPU contention.
 - If the range contains the batch, the server that called it expired is treated as faulty.
 
 A busy bank thus still needs f + 1 validators for an expiry. It can use `get_expiry_proof`, which has no limit.

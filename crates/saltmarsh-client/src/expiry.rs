@@ -16,7 +16,8 @@ const MAX_RECEIPT_COUNT: usize = 2000;
 /// A range extends this far beyond its batch's validity, so that it covers other batches.
 const MARGIN_MS: u64 = 10_000;
 const MAX_RANGE_COUNT: usize = 8;
-/// A server that withholds the proof delays the statements of f + 1 validators by this much.
+/// A server that withholds the proof delays the statements of f + 1 validators by this much. A client
+/// with fewer endpoints depends on the proof, so only the submission's timeout applies.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
@@ -46,10 +47,19 @@ impl Client {
             }
             range.is_batch_expired(&key, parameters).then_some(Ok(true))
         };
+        let is_required = self.list_confirming_validators().len() < self.get_confirmation_count();
+        let timeout = match is_required {
+            true => Duration::MAX,
+            false => DOWNLOAD_TIMEOUT,
+        };
+        // The submission repeats its attempt after this error.
+        let should_retry =
+            |error: &ClientError| is_required && matches!(error, ClientError::Timeout { .. });
         // A restart of the network can have reversed the server's blocks.
-        let update = tokio::time::timeout(DOWNLOAD_TIMEOUT, self.update_restart_history());
-        if !matches!(update.await, Ok(Ok(()))) {
-            return Ok(false);
+        match tokio::time::timeout(timeout, self.update_restart_history()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) if should_retry(&error) => return Err(error),
+            _ => return Ok(false),
         }
         let mut cache = self.shared.expiry_ranges.lock().await;
         let finality = &self.shared.finality;
@@ -72,10 +82,18 @@ impl Client {
             RangeEnd::TimeMs(last_ms.saturating_add(MARGIN_MS).min(latest_ms)),
             MAX_RECEIPT_COUNT,
         );
-        // This also holds if the submission cancels the download.
-        let previous_ms = cache.unprovable_ms.replace(first_ms..=last_ms);
-        let Ok(Ok(Some(proof))) = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await else {
-            return Ok(false);
+        let previous_ms = cache.unprovable_ms.clone();
+        if !is_required {
+            // This also holds if statements end the submission during the download.
+            cache.unprovable_ms = Some(first_ms..=last_ms);
+        }
+        let proof = match tokio::time::timeout(timeout, download).await {
+            Ok(Ok(Some(proof))) => proof,
+            Ok(Err(error)) if should_retry(&error) => return Err(error),
+            _ => {
+                cache.unprovable_ms = Some(first_ms..=last_ms);
+                return Ok(false);
+            }
         };
         cache.unprovable_ms = previous_ms;
         let result = judge_range(&proof.contents);

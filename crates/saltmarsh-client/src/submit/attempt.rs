@@ -61,14 +61,14 @@ impl Target<'_> {
         }
     }
 
-    /// Tells the dispatcher when the response head arrives, and then waits for the body.
+    /// Tells the dispatcher when the response head arrives, and then waits for the unverified status.
     pub(super) async fn send_request(
         &self,
         endpoint: &Endpoint,
         id: AttemptId,
         is_copy: bool,
-    ) -> Result<Status, ClientError> {
-        let (request, sent_at) = (self.build_request(is_copy), Instant::now());
+    ) -> Result<StatedStatus, ClientError> {
+        let request = self.build_request(is_copy);
         let head = endpoint.start_request(&request).await?;
         if head.status.is_success() {
             self.mailbox.record_acceptance();
@@ -82,8 +82,7 @@ impl Target<'_> {
             });
         }
         let response = head.read_body().await?.check_status()?;
-        self.check_status((response.parse_json()?, response), sent_at, is_copy)
-            .await
+        Ok((response.parse_json()?, response))
     }
 
     pub(super) async fn check_status(

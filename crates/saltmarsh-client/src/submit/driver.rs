@@ -5,12 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{AbortHandle, BoxFuture, Fuse, FusedFuture, abortable};
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use saltmarsh_api::{ErrorCode, Execution};
 use saltmarsh_dispatch::{Action, Answer, AttemptId, Failure};
 use saltmarsh_types::ValidatorId;
+use tokio::time::Instant;
 
 use super::Target;
 use super::attempt::Status;
@@ -165,21 +166,23 @@ impl<'a> SubmissionDriver<'a> {
             match action {
                 Action::Submit(id) | Action::Copy(id) => {
                     target.mailbox.record_attempt(id, None);
-                    let (attempt, handle) = abortable(async move {
-                        let endpoint = target
-                            .client
-                            .shared
-                            .dispatch
-                            .pool
-                            .find_endpoint(id.validator);
-                        let is_copy = action == Action::Copy(id);
-                        let result = match &endpoint {
-                            Some(endpoint) => target.send_request(endpoint, id, is_copy).await,
-                            None => Err(ClientError::UnknownValidator(id.validator)),
+                    let (handle, registration) = AbortHandle::new_pair();
+                    self.attempts.push(Box::pin(async move {
+                        let pool = &target.client.shared.dispatch.pool;
+                        let Some(endpoint) = pool.find_endpoint(id.validator) else {
+                            let error = ClientError::UnknownValidator(id.validator);
+                            return Some((id, None, Err(error)));
                         };
-                        (id, endpoint, result)
-                    });
-                    self.attempts.push(attempt.map(Result::ok).boxed());
+                        let (is_copy, sent_at) = (action == Action::Copy(id), Instant::now());
+                        let request = target.send_request(&endpoint, id, is_copy);
+                        // A cancellation ends only the request. Otherwise a check that outlasts the
+                        // interval between attempts would never complete.
+                        let result = match Abortable::new(request, registration).await.ok()? {
+                            Ok(status) => target.check_status(status, sent_at, is_copy).await,
+                            Err(error) => Err(error),
+                        };
+                        Some((id, Some(endpoint), result))
+                    }));
                     self.abort_handles.insert(id, handle);
                 }
                 Action::Cancel(id) => self

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -291,10 +291,37 @@ async fn one_server_proves_expiries_and_cannot_invent_one() {
         "the batches share one range"
     );
 
+    // A wait can reach its timeout before the client has the proof.
     let client = connect_to_one_server(&network, Duration::from_secs(5), forward).await;
-    let error = client.wait_for_batch(executed).await.unwrap_err();
-    assert!(matches!(error, SubmitError::Unresolved { .. }), "{error}");
-    assert!(error.to_string().contains("is of the batch"), "{error}");
+    let started_at = Instant::now();
+    loop {
+        let error = client.wait_for_batch(executed).await.unwrap_err();
+        assert!(matches!(error, SubmitError::Unresolved { .. }), "{error}");
+        if error.to_string().contains("is of the batch") {
+            break;
+        }
+        assert!(started_at.elapsed() < TIMEOUT, "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_slow_server_proves_an_expiry() {
+    /// It exceeds the interval between attempts, and the time after which a client asks other validators.
+    const PAGE_DELAY: Duration = Duration::from_secs(4);
+    let network = start_version_5_network(4, 3000);
+    let delay_pages = |url, request: Request<Incoming>| async {
+        if request.uri().path().starts_with("/v1/proofs/feeds") {
+            tokio::time::sleep(PAGE_DELAY).await;
+        }
+        forward_request(url, request, false).await
+    };
+    let client = connect_to_one_server(&network, TIMEOUT, delay_pages).await;
+    let key = BatchKey {
+        id: client.generate_batch_id().await.unwrap(),
+        participant: ParticipantId(0),
+    };
+    let result = client.wait_for_batch(key).await;
+    assert_eq!(result, Err(SubmitError::Expired(key)));
 }
 
 /// Returns a client whose validator 0 has a reversed chain. Validators 1 and 2 serve only the restart record.
