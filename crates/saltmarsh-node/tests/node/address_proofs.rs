@@ -1,5 +1,7 @@
 //! What a client can read and verify before it sends its token.
 
+use std::time::Duration;
+
 use saltmarsh_api::{ErrorCode, IdentityResponse, paths};
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Validator, ValidatorId};
@@ -54,11 +56,17 @@ async fn single_transitions_need_no_token_but_the_chain_with_its_genesis_does() 
 async fn flood_without_tokens_refuses_no_proof_of_address() {
     const CONNECTION_COUNT: usize = 200;
     const REQUESTS_PER_CONNECTION: usize = 15;
-    let cluster = TestCluster::start(1, |_| {}).await;
+    /// The validator signs at low priority, and closes connections without a token after `read_timeout_ms`.
+    const FLOOD_TIMEOUT: Duration = Duration::from_secs(600);
+    let cluster = TestCluster::start(1, |spec| {
+        spec.node_config.api.read_timeout_ms = FLOOD_TIMEOUT.as_millis() as u64;
+    })
+    .await;
     let (mut requests, start_signal) = (JoinSet::new(), watch::Sender::new(()));
     for _ in 0..CONNECTION_COUNT {
+        let client = configure_client().timeout(FLOOD_TIMEOUT);
         let endpoint = Endpoint {
-            client: configure_client().http2_prior_knowledge().build().unwrap(),
+            client: client.http2_prior_knowledge().build().unwrap(),
             ..cluster.get_endpoint(0)
         };
         fetch_bytes(endpoint.build_get(paths::LIVENESS, &[])).await;
