@@ -14,7 +14,7 @@ use saltmarsh_types::{DescriptorContext, DescriptorFields, ValidatorChange, Vali
 use tokio::task::JoinSet;
 
 use crate::outbox::omission::{forward_request, start_proxy};
-use crate::support::{INITIAL_BALANCE, Network};
+use crate::support::{INITIAL_BALANCE, Network, TIMEOUT};
 
 const PAYEE: AccountId = AccountId(300);
 
@@ -26,6 +26,17 @@ pub fn load_participant(network: &Network, id: u32) -> Participant {
             .get_participant_config_file(ParticipantId(id)),
     )
     .unwrap()
+}
+
+/// Like [`load_participant`], with a client that waits for a restart of all validators.
+pub fn load_participant_for_outage(network: &Network, id: u32) -> Participant {
+    let config_path = (network.generated.layout).get_participant_config_file(ParticipantId(id));
+    let options = ClientOptions {
+        read_timeout: TIMEOUT,
+        ..ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap()
+    };
+    let client = Client::new(network.generated.genesis.clone(), options).unwrap();
+    Participant::from_client(client, &config_path).unwrap()
 }
 
 #[tokio::test]

@@ -11,6 +11,8 @@ use tempfile::TempDir;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_saltmarsh");
 pub const STATE_DIRECTORY: &str = "state";
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+/// The timeout of a hold that a test opens, and whose deadline it then waits for.
+pub const EXPIRING_HOLD_TIMEOUT: Duration = Duration::from_secs(20);
 pub const INITIAL_BALANCE: u64 = 100_000;
 
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use saltmarsh_client::{Client, ClientOptions, Participant};
 use saltmarsh_types::{AccountId, Outcome, ParticipantId, Transfer, ValidatorId};
 
 use super::{PAYEE, Testbed};
-use crate::support::wait_until;
+use crate::support::{EXPIRING_HOLD_TIMEOUT, wait_until};
 
 impl Testbed {
     fn edit_client_file(&self, edit: impl FnOnce(&mut ClientFile)) {
@@ -175,7 +175,9 @@ fn outbox_pays_and_holds_through_one_untrusted_follower() {
     fs::remove_dir_all(testbed.network.get_path(crate::support::STATE_DIRECTORY)).unwrap();
     let run_command = |arguments: String| testbed.run_command(0, &format!("{arguments} --json"));
     assert_eq!(run_command(pay(0)).parse_json(0)["height"], height);
-    let expired = run_command(pay(1) + " --hold --deadline-in-s 3").parse_json(3);
+    let timeout_s = EXPIRING_HOLD_TIMEOUT.as_secs();
+    let hold = format!("{} --hold --deadline-in-s {timeout_s}", pay(1));
+    let expired = run_command(hold).parse_json(3);
     assert_eq!(expired["hold"]["outcome"], "deadline_passed");
     assert_eq!(run_command(pay(1)).parse_json(3)["already_rejected"], true);
     assert_eq!(

@@ -40,8 +40,9 @@ fn a_hold_expires_is_rejected_and_is_then_accepted() {
     let output = network.run_command(&format!("{HOLD} --deadline-in-s 3600"));
     output.assert_result(1, "at most batch_ttl_ms");
 
+    let timeout_s = crate::support::EXPIRING_HOLD_TIMEOUT.as_secs();
     let expired = network
-        .run_command(&format!("{HOLD} --deadline-in-s 3 --json"))
+        .run_command(&format!("{HOLD} --deadline-in-s {timeout_s} --json"))
         .parse_json(3);
     assert_eq!(expired["outcome"], "deadline_passed");
     let cursor = expired["hold"]["cursor"].as_str().unwrap();

@@ -1,7 +1,7 @@
 //! Holds whose acceptance a lying server, pruning, a lost record or a reversal keeps from the payer.
 
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hyper::Request;
@@ -10,18 +10,19 @@ use saltmarsh_client::outbox::{ContentQuery, OutboxError, PaymentRequest};
 use saltmarsh_client::{ClientError, Cursor, Outcome};
 use saltmarsh_types::RangePage;
 
-use super::holds::{
-    LONG_TIMEOUT, SHORT_TIMEOUT, build_hold, list_outcomes, load_payee, receive_hold,
-};
+use super::holds::{LONG_TIMEOUT, build_hold, list_outcomes, load_payee, receive_hold};
 use super::omission::{ProxyResult, build_pruned_response};
 use super::proven_feed::{
-    connect_to_one_server, forge_pages, open_for, remove_claims, remove_receipts,
+    connect_to_lying_server, connect_to_one_server, forge_pages, open_for, remove_claims,
+    remove_receipts,
 };
 use super::reversals::{
     DATA_DIRECTORY, add_blocks, copy_directory, restart_with_clock_offset, wait_for_height,
 };
 use super::*;
-use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY, build_command};
+use crate::support::{
+    EXPIRING_HOLD_TIMEOUT, INITIAL_BALANCE, STATE_DIRECTORY, TIMEOUT, build_command,
+};
 
 /// Opens a hold, and leaves it without an outcome in the record of `host`.
 async fn record_open_hold(network: &Network, payment: Payment) -> FeedEntry {
@@ -77,7 +78,7 @@ async fn hide_acceptance(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_sends_nothing_while_a_server_hides_the_acceptance() {
     let network = &Network::start(4);
-    let payment = build_hold(network, 0, Duration::from_secs(10)).await;
+    let payment = build_hold(network, 0, EXPIRING_HOLD_TIMEOUT).await;
     let (hold, payee) = (
         record_open_hold(network, payment).await,
         load_payee(network),
@@ -88,23 +89,22 @@ async fn a_retry_sends_nothing_while_a_server_hides_the_acceptance() {
     let lies = [Lie::OmitAcceptance, Lie::WithholdPages, Lie::ClaimPruning];
     let checks = lies.map(async |lie| {
         let hide = move |url, request| hide_acceptance(url, request, lie, hold.cursor);
-        let outbox = open_for(
-            network,
-            connect_to_one_server(network, 0, hide).await,
-            "host",
-        )
-        .await;
-        let references = [payment.reference];
-        let (sent, found) = tokio::join!(
-            outbox.retry_payment(build_payment(0), hold.batch_id),
-            outbox.find_payments(&references)
-        );
-        for error in [sent.unwrap_err(), found.unwrap_err()] {
-            assert!(
-                matches!(error, OutboxError::UnresolvedHold { .. }),
-                "{lie:?}: {error}"
+        let participant = connect_to_lying_server(network, hide).await;
+        let outbox = open_for(network, participant, "host").await;
+        let (references, started_at) = ([payment.reference], Instant::now());
+        // A call can reach the client's short timeout before it reads the hold.
+        loop {
+            let (sent, found) = tokio::join!(
+                outbox.retry_payment(build_payment(0), hold.batch_id),
+                outbox.find_payments(&references)
             );
-            assert!(error.may_have_executed());
+            let errors = [sent.unwrap_err(), found.unwrap_err()];
+            let is_unresolved = |error: &_| matches!(error, OutboxError::UnresolvedHold { .. });
+            if errors.iter().all(is_unresolved) {
+                assert!(errors.iter().all(OutboxError::may_have_executed));
+                break;
+            }
+            assert!(started_at.elapsed() < TIMEOUT, "{lie:?}: {errors:?}");
         }
         outbox.close().await.unwrap();
     });
@@ -291,7 +291,7 @@ async fn a_killed_command_opens_no_second_hold_whatever_happens_to_its_record() 
     let (payee, state_directory) = (load_payee(&network), network.get_path(STATE_DIRECTORY));
     let spawn_command = |number: u32, options: &str| {
         let timeout_s = if number == 2 {
-            2 * SHORT_TIMEOUT
+            EXPIRING_HOLD_TIMEOUT
         } else {
             LONG_TIMEOUT
         }

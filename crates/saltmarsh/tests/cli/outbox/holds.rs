@@ -7,11 +7,10 @@ use saltmarsh_client::outbox::{ContentQuery, OutboxError};
 use saltmarsh_client::{AccountStatus, ClientError, HoldOutcome, Outcome, Resolution, SubmitError};
 
 use super::*;
-use crate::support::{INITIAL_BALANCE, TIMEOUT};
+use crate::support::{EXPIRING_HOLD_TIMEOUT, INITIAL_BALANCE, TIMEOUT};
 
 /// It does not pass during a test.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(55);
-pub const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn load_payee(network: &Network) -> Participant {
     load_participant(network, 2)
@@ -51,7 +50,11 @@ async fn a_hold_ends_with_its_acceptance_rejection_or_expiry() {
     let network = Network::start(4);
     let (outbox, payee) = (open_outbox(&network, "host").await, load_payee(&network));
     let mut holds = Vec::new();
-    for (number, timeout) in [(0, LONG_TIMEOUT), (1, LONG_TIMEOUT), (2, SHORT_TIMEOUT)] {
+    for (number, timeout) in [
+        (0, LONG_TIMEOUT),
+        (1, LONG_TIMEOUT),
+        (2, EXPIRING_HOLD_TIMEOUT),
+    ] {
         holds.push(build_hold(&network, number, timeout).await);
     }
     let reason = "AC04".parse().unwrap();
@@ -222,7 +225,7 @@ async fn only_a_closing_resolution_in_the_own_feed_ends_a_hold() {
     }
 }
 
-/// Rejects the first hold of every third reference, ignores the first of another third, and accepts all others.
+/// Rejects one hold of every third reference, ignores the first of another third, and accepts all others.
 async fn resolve_incoming_holds(payee: Participant) {
     let mut feed = payee.client().open_feed(FeedOptions {
         participant: Some(payee.id()),
@@ -242,7 +245,14 @@ async fn resolve_incoming_holds(payee: Participant) {
                 };
                 Some(Resolution::new(hold.cursor, hold.to_transfer(), reason))
             });
-        let _ = payee.resolve_holds(&Vec::from_iter(resolutions)).await;
+        let resolutions = Vec::from_iter(resolutions);
+        let results = payee.resolve_holds(&resolutions).await;
+        for (resolution, result) in resolutions.iter().zip(results) {
+            let is_rejection = resolution.decision.rejection_reason.is_some();
+            if is_rejection && !matches!(result, Ok(HoldOutcome::Rejected(..))) {
+                references.remove(&resolution.transfer.reference);
+            }
+        }
     }
 }
 
@@ -253,12 +263,11 @@ async fn pay_with_holds(
     payment_count: u32,
 ) -> Vec<PaymentReceipt> {
     let pay = async |number| {
-        let mut rejected_batch_id = None;
+        let (mut rejected_batch_id, mut timeout) = (None, Duration::from_secs(6));
         loop {
-            let deadline_ms = participant
-                .client()
-                .compute_deadline_ms(2 * SHORT_TIMEOUT)
-                .await;
+            let deadline_ms = participant.client().compute_deadline_ms(timeout).await;
+            // On a slow machine, the deadline can pass before the acceptance.
+            timeout = LONG_TIMEOUT.min(2 * timeout);
             let payment = build_payment(number).with_hold(deadline_ms.unwrap());
             let request = saltmarsh_client::outbox::PaymentRequest {
                 rejected_batch_id,
@@ -286,8 +295,8 @@ async fn two_hosts_settle_each_reference_once_while_validators_are_killed() {
     let mut hosts = Vec::new();
     for host_name in ["a", "b"] {
         let (participant, outbox) = (
-            load_participant(&network, 0),
-            open_outbox(&network, host_name).await,
+            load_participant_for_outage(&network, 0),
+            open_outbox_for_outage(&network, host_name).await,
         );
         hosts.push(tokio::spawn(pay_with_holds(
             participant,

@@ -34,7 +34,7 @@ use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentReceipt};
 use saltmarsh_client::{AccountId, FeedOptions, Participant, parse_reference};
 use saltmarsh_types::ProtocolVersion;
 
-use crate::sdk::load_participant;
+use crate::sdk::{load_participant, load_participant_for_outage};
 use crate::support::{Network, wait_until};
 
 fn start_network(validator_count: usize, protocol_version: ProtocolVersion) -> Network {
@@ -111,6 +111,12 @@ async fn open_outbox(network: &Network, host_name: &str) -> Outbox {
     )
     .await
     .unwrap()
+}
+
+/// Like [`open_outbox`], with a client that waits for a restart of all validators.
+async fn open_outbox_for_outage(network: &Network, host_name: &str) -> Outbox {
+    let participant = load_participant_for_outage(network, 0);
+    proven_feed::open_for(network, participant, host_name).await
 }
 
 async fn pay_numbers(outbox: &Outbox, numbers: Range<u32>) -> Vec<PaymentReceipt> {

@@ -83,8 +83,8 @@ async fn workers_with_shared_and_separate_directories_pay_each_reference_once() 
 async fn two_workers_sign_expired_payments_again_and_pay_them_once() {
     let mut network = start_network(4, ProtocolVersion::V3);
     let workers = [
-        open_outbox(&network, "host").await,
-        open_outbox(&network, "host").await,
+        open_outbox_for_outage(&network, "host").await,
+        open_outbox_for_outage(&network, "host").await,
     ];
     for worker in &workers {
         pay_numbers(worker, 0..1).await;

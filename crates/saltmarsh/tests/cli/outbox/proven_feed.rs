@@ -14,12 +14,30 @@ use saltmarsh_types::{Decode, Encode, RangePage, RangeProof};
 use super::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
 use super::version_5_upgrade::upgrade_to_version_5;
 use super::*;
+use crate::support::TIMEOUT;
 
-/// Returns participant `index`, whose only endpoint is a proxy of validator 0. Its timeouts are 3 s for
-/// a read, and 6 s for a submission.
+/// Returns participant `index`, whose only endpoint is a proxy of validator 0.
 pub async fn connect_to_one_server<F: Future<Output = ProxyResult> + Send + 'static>(
     network: &Network,
     index: u32,
+    handle_request: impl Fn(String, Request<Incoming>) -> F + Clone + Send + 'static,
+) -> Participant {
+    connect_with_timeouts(network, index, (TIMEOUT, TIMEOUT), handle_request).await
+}
+
+/// Like [`connect_to_one_server`] for participant 0, whose calls are expected to reach their timeouts.
+pub async fn connect_to_lying_server<F: Future<Output = ProxyResult> + Send + 'static>(
+    network: &Network,
+    handle_request: impl Fn(String, Request<Incoming>) -> F + Clone + Send + 'static,
+) -> Participant {
+    let timeouts = (Duration::from_secs(3), Duration::from_secs(6));
+    connect_with_timeouts(network, 0, timeouts, handle_request).await
+}
+
+async fn connect_with_timeouts<F: Future<Output = ProxyResult> + Send + 'static>(
+    network: &Network,
+    index: u32,
+    (read_timeout, submit_timeout): (Duration, Duration),
     handle_request: impl Fn(String, Request<Incoming>) -> F + Clone + Send + 'static,
 ) -> Participant {
     let genesis = load_participant(network, 0).client().genesis().clone();
@@ -27,8 +45,7 @@ pub async fn connect_to_one_server<F: Future<Output = ProxyResult> + Send + 'sta
     let config_path = (network.generated.layout).get_participant_config_file(ParticipantId(index));
     let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
     options.endpoints.truncate(1);
-    options.read_timeout = Duration::from_secs(3);
-    options.submit_timeout = Duration::from_secs(6);
+    (options.read_timeout, options.submit_timeout) = (read_timeout, submit_timeout);
     let proxy_url = start_proxy(move |request| handle_request(url.clone(), request));
     options.endpoints[0].url = Some(proxy_url.await);
     Participant::from_client(Client::new(genesis, options).unwrap(), &config_path).unwrap()
@@ -112,7 +129,7 @@ async fn a_server_that_hides_a_payment_causes_an_error_and_no_batch() {
         .map(async |(index, edit_page)| {
             let forge = move |url, request| forge_pages(url, request, edit_page);
             let (host_name, references) = (format!("host-{index}"), [paid.payment.reference]);
-            let participant = connect_to_one_server(network, 0, forge).await;
+            let participant = connect_to_lying_server(network, forge).await;
             participant.client().raise_min_height(paid.height());
             let outbox = open_for(network, participant, &host_name).await;
             let (sent, found) = tokio::join!(
