@@ -20,8 +20,8 @@ fn add_deadline(payment: Payment, deadline_ms: u64) -> Payment {
 async fn check_deadline_during_stall(batch_ttl_ms: u64, stall: Duration, timeout: Duration) {
     let mut network = start_version_5_network(4, batch_ttl_ms);
     let (outbox, bank) = (
-        open_outbox(&network, "host").await,
-        load_participant(&network, 0),
+        open_outbox_for_outage(&network, "host").await,
+        load_participant_for_outage(&network, 0),
     );
     assert!(
         outbox
@@ -30,20 +30,28 @@ async fn check_deadline_during_stall(batch_ttl_ms: u64, stall: Duration, timeout
             .unwrap()
             .is_settled()
     );
-    (0..2).for_each(|index| network.cluster.pause_validator(index));
-    let send_payment = async {
-        sleep(Duration::from_secs(1)).await;
-        let deadline_ms = bank.client().compute_deadline_ms(timeout).await.unwrap();
-        outbox
-            .send_payment(add_deadline(build_payment(1), deadline_ms))
-            .await
-            .unwrap()
+    // A slow leader can still propose the payment before its deadline. That block becomes final after the stall.
+    let (mut number, mut send_delay) = (1, Duration::from_secs(1));
+    let rejected = loop {
+        (0..2).for_each(|index| network.cluster.pause_validator(index));
+        let send_payment = async {
+            sleep(send_delay).await;
+            let deadline_ms = bank.client().compute_deadline_ms(timeout).await.unwrap();
+            let payment = add_deadline(build_payment(number), deadline_ms);
+            (deadline_ms, outbox.send_payment(payment).await.unwrap())
+        };
+        let end_stall = async {
+            sleep(stall).await;
+            (0..2).for_each(|index| network.cluster.resume_validator(index));
+        };
+        let ((deadline_ms, found), ()) = tokio::join!(send_payment, end_stall);
+        let is_in_time = found.receipt.timestamp_ms <= deadline_ms;
+        assert_eq!(found.is_settled(), is_in_time, "{found:?}");
+        (number, send_delay) = (number + 1, 2 * send_delay);
+        if !is_in_time || send_delay >= stall {
+            break found;
+        }
     };
-    let end_stall = async {
-        sleep(stall).await;
-        (0..2).for_each(|index| network.cluster.resume_validator(index));
-    };
-    let (rejected, ()) = tokio::join!(send_payment, end_stall);
     assert_eq!(
         rejected.receipt.outcome,
         Outcome::DeadlinePassed,
