@@ -208,6 +208,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [The status page's test of a failed term raced with the term](status-page-test-races.md)
 - [With `accept_pruned_history`, a stored payment was paid twice](stored-payment-repeated-in-pruned-blocks.md)
 - [A surplus field paid another payee another amount](surplus-field-shifts-payment.md)
+- [Tests of real processes failed under CPU contention](tests-under-cpu-contention.md)
 - [A payroll whose month was in a title was settled without being paid](title-date-ignored.md)
 - [A command that signed with a token could crash as it exited](token-crashes-at-exit.md)
 - [A total row was paid](total-row-paid.md)
