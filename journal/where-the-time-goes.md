@@ -206,3 +206,9 @@ Nearly, and no. One run each, valid and with a passing history check, on new mac
 - **In the outage,** goodput stayed at 10,000 to 17,000/s while the slowest machine was needed, against 0 to 4,000 before. The smallest quarter of the participants had a p99 of 5.3 instead of 11.5 s.
   Refusals took 1.7 instead of 17 s, and the rejoin 23 instead of 37 s. The first gap is unchanged, and the backlog drained at only 35,000/s.
 - These machines cannot show the outage on a network whose validators can all carry the load.
+
+## Whole workloads for release 0.5.0: commit 70d12b9f
+
+The question: every run above was one shortened run. Do the figures hold for the workloads' whole peaks and in three runs with new leader schedules?
+What do 151 validators do under the workloads that this release has never run on real machines: bulk, reads at the peak, attacks, an interval of 50 ms, and 601 validators?
+One machine can run none of them at that size. A workload that misses its target in its first run is not repeated.
