@@ -22,11 +22,16 @@ single_rate=${3:-25000}
 VALIDATOR_COUNT=4 BLOCK_INTERVAL_MS=100
 # shellcheck source=tools/guarantees/network.sh
 source tools/guarantees/network.sh
+
+get_api_url() {
+    echo "http://$address_prefix.$(($1 + 1)):$((base_port + 2 * $1 + 1))"
+}
+
 rate=$((single_rate / 10))
 participant_count=200
 accounts_per_participant=500
 follower=$validator_count
-follower_url=http://$address_prefix.$((follower + 1)):$((base_port + 2 * follower + 1))
+follower_url=$(get_api_url "$follower")
 program=$(realpath "$SALTMARSH")
 # shellcheck source=tools/guarantees/applications.sh
 source tools/guarantees/applications.sh
@@ -98,16 +103,20 @@ list_other_validators() {
     seq 0 $((validator_count - 1)) | grep -vx "$1" | paste -s -d ' '
 }
 
-# Usage: read_from_follower PATH
-read_from_follower() {
-    curl --silent --fail --max-time 5 --oauth2-bearer "$(< "$network/operator.token")" "$follower_url$1"
+# Usage: read_from_node NODE PATH
+read_from_node() {
+    curl --silent --fail --max-time 5 --oauth2-bearer "$(< "$network/operator.token")" "$(get_api_url "$1")$2"
+}
+
+has_complete_history() {
+    read_from_node "$1" /v1/status | jq --exit-status --slurp '.[0].first_available_height | . and . <= 1' > /dev/null
 }
 
 # A node stays ready for the first seconds of a stall, so this also waits for new blocks.
 wait_until_all_ready() {
     local height
-    height=$(wait_until read_from_follower /v1/status | jq .finalized_height)
-    wait_until read_from_follower "/v1/supply?min_height=$((height + 10))" > /dev/null
+    height=$(wait_until read_from_node "$follower" /v1/status | jq .finalized_height)
+    wait_until read_from_node "$follower" "/v1/supply?min_height=$((height + 10))" > /dev/null
     wait_until_ready
     echo "$SECONDS s: all nodes are ready; load average $(cut -d ' ' -f 1 /proc/loadavg)"
 }
@@ -178,6 +187,8 @@ echo "$SECONDS s: repeat the payments"
 finish_jobs 2>> "$run_directory/applications.log"
 echo "$SECONDS s: read the feeds"
 finish_feeds 2>> "$run_directory/applications.log"
+echo "$SECONDS s: wait for the backfill"
+for ((node = 0; node <= follower; node++)); do wait_until has_complete_history $node; done
 check_record all
 for name in linked_failed deadline_passed held hold_rejected hold_not_open payee_closed acceptance_required \
     payer_blocked duplicate_reference proven_feed proven_statement proven_past_balance \
