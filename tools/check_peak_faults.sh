@@ -142,10 +142,13 @@ applications_pid=$!
 sleep 10
 
 for ((round = 0; round < round_count; round++)); do
+    # The leader and the follower lose their disks, so the later faults interrupt their backfill.
+    control_validators start-empty "$(find_leader),$follower"
+    wait_until_all_ready
     victim=$((RANDOM % validator_count))
     control_validators save "$victim,$follower"
 
-    # The leader crashes together with the follower. Later leaders are paused and cut off.
+    # The leader crashes together with the follower, and the next one is paused.
     control_validators kill "$(find_leader),$follower"
     sleep 3
     control_validators start all
@@ -155,15 +158,6 @@ for ((round = 0; round < round_count; round++)); do
     sleep 3
     control_validators resume "$leader"
     wait_until_all_ready
-    leader=$(find_leader)
-    partition_nodes 4 "$leader $follower" "$(list_other_validators "$leader")"
-    wait_until_all_ready
-
-    # No side has a quorum.
-    partition_nodes 3 "0 1" "2 3"
-    wait_until_all_ready
-    congest_links 4
-    wait_until_all_ready
 
     # Two nodes miss an epoch change, and return with old disks.
     control_validators kill "$victim,$follower"
@@ -171,24 +165,30 @@ for ((round = 0; round < round_count; round++)); do
     control_validators start-saved "$victim,$follower"
     wait_until_all_ready
 
-    # All crash, and later two nodes lose their disks.
+    # The follower reaches only a leader that is cut off. Then no side has a quorum.
+    leader=$(find_leader)
+    partition_nodes 4 "$leader $follower" "$(list_other_validators "$leader")"
+    wait_until_all_ready
+    partition_nodes 3 "0 1" "2 3"
+    wait_until_all_ready
+    congest_links 4
+    wait_until_all_ready
+
     control_validators kill all
     control_validators start all
     record_healing
-    wait_until_all_ready
-    control_validators start-empty "$(find_leader),$follower"
     wait_until_all_ready
 done
 
 touch "$stop_file"
 stop_recorder
 wait $applications_pid
+echo "$SECONDS s: wait for the backfill"
+for ((node = 0; node <= follower; node++)); do wait_until has_complete_history $node; done
 echo "$SECONDS s: repeat the payments"
 finish_jobs 2>> "$run_directory/applications.log"
 echo "$SECONDS s: read the feeds"
 finish_feeds 2>> "$run_directory/applications.log"
-echo "$SECONDS s: wait for the backfill"
-for ((node = 0; node <= follower; node++)); do wait_until has_complete_history $node; done
 check_record all
 for name in linked_failed deadline_passed held hold_rejected hold_not_open payee_closed acceptance_required \
     payer_blocked duplicate_reference proven_feed proven_statement proven_past_balance \
