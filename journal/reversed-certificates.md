@@ -36,3 +36,14 @@ The outbox's comparison of anchors checks the restart block itself.
 - While finality has stopped and more than 2f validators are down, a client of all validators gets no proof. A pinned one does.
 - A client whose clock is ahead by more than the bound of rule 1 asks all validators every 5 s.
 - After each pause of over 5 s, a consumer requests one proof, and [the records](bugs/saved-cursor-skips-entries.md).
+
+## What a review found
+
+A server that replays the reversed chain's latest certificate still blocks a client that lacks the records. On real processes, such a client confirmed height 129 while the chain was at 4.
+Its balance, statement and feed requests then timed out. None returned reversed data. A reversed transition had the same effect, and it also blocked a client that knew the record.
+That client now refuses the transition. The first case is a [known issue](../docs/known-issues.md#clients-and-monitoring).
+
+| Option | Why it is not built |
+|---|---|
+| Ask for the records before an old certificate raises the height or the epoch | Verifying a record polls the latest certificates for 2 s. During a stall, the request would use up that time, and a record of retired keys could then pass. |
+| Lower `min_height` and the epoch when a record arrives | The endpoints and the dispatcher assume that epochs only advance. |

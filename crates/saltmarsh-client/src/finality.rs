@@ -277,6 +277,7 @@ impl Client {
         response: &Response,
     ) -> Result<(), ClientError> {
         let transition: Transition = response.decode_body()?;
+        self.check_known_restarts(&transition.finalization.header, response)?;
         let mut chain = self.shared.finality.chain.write();
         // A concurrent request may have appended it.
         if chain.latest_validator_set().epoch() == epoch {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_api::{ClaimRequest, Cursor, FeedPage};
 use saltmarsh_client::*;
-use saltmarsh_types::Height;
 use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Epoch, Height};
 use tokio::task::block_in_place;
 
 use crate::outbox::omission::{forward_request, start_proxy};
@@ -100,12 +100,11 @@ async fn read_receipt(
     [has_entry, proof.is_ok(), status.is_ok()]
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn server_that_replays_a_reversed_chain_proves_no_payment() {
-    let (mut network, receipt) = prepare_reversal().await;
-    // Validator 3 replays its earlier responses. The others serve only their restart records.
+/// Returns options with a proxy for each validator. That of validator 3 replays its earlier responses
+/// once the validator has stopped. The others serve only their restart records.
+async fn start_replay_proxies(network: &Network) -> ClientOptions {
     let responses = Arc::new(Mutex::new(HashMap::new()));
-    let mut options = read_options(&network);
+    let mut options = read_options(network);
     let validators = network.generated.genesis.validator_set();
     for (index, endpoint) in options.endpoints.iter_mut().enumerate() {
         let (url, responses) = (
@@ -132,6 +131,13 @@ async fn server_that_replays_a_reversed_chain_proves_no_payment() {
         };
         endpoint.url = Some(start_proxy(handle_request).await);
     }
+    options
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_that_replays_a_reversed_chain_proves_no_payment() {
+    let (mut network, receipt) = prepare_reversal().await;
+    let mut options = start_replay_proxies(&network).await;
     let height = receipt.cursor.height.0;
     block_in_place(|| network.count_transfers(3, height));
     options.read_timeout = TIMEOUT;
@@ -324,4 +330,56 @@ async fn feed_routes_refuse_a_cursor_of_a_reversed_chain() {
         assert_eq!(page.entries[0].cursor, receipt.cursor);
         cursor = page.next_cursor.to_string();
     }
+}
+
+/// Reverses an epoch change. Returns a new client to which validator 3 replays a block after it.
+async fn connect_to_reversed_epoch() -> (Network, Client) {
+    let (mut network, _) = prepare_reversal().await;
+    block_in_place(|| {
+        network.rotate_voting_keys(3);
+        network.count_transfers(3, network.settle_transfer());
+    });
+    let options = start_replay_proxies(&network).await;
+    let genesis = network.generated.genesis.clone();
+    let recorder_options = ClientOptions {
+        read_timeout: TIMEOUT,
+        ..options.clone()
+    };
+    let recorder = Client::new(genesis.clone(), recorder_options).unwrap();
+    recorder.get_finalized_height().await.unwrap();
+    assert_eq!(recorder.validator_set().epoch(), Epoch(1));
+
+    block_in_place(|| network.cluster.stop_all());
+    let stopped_at = Instant::now();
+    restart_with_data_loss(&mut network);
+    let max_age = Duration::from_millis(MAX_CLOCK_SKEW_MS + 100);
+    block_in_place(|| wait_until(|| stopped_at.elapsed() > max_age));
+    (network, Client::new(genesis, options).unwrap())
+}
+
+/// The current chain would answer no later read with that `min_height`, or in that epoch.
+async fn assert_reversed_epoch_is_refused(client: &Client) {
+    let _ = client.get_finalized_height().await;
+    assert_eq!(
+        (client.min_height(), client.validator_set().epoch()),
+        (Height(0), Epoch(0)),
+        "the client has adopted the reversed chain"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_with_the_restart_records_adopts_no_reversed_height_or_epoch() {
+    let (_network, client) = connect_to_reversed_epoch().await;
+    let started_at = Instant::now();
+    while let Err(error) = client.update_restart_history().await {
+        assert!(started_at.elapsed() < TIMEOUT, "{error}");
+    }
+    assert_reversed_epoch_is_refused(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the client has adopted the reversed chain")]
+async fn new_client_adopts_no_reversed_height_or_epoch() {
+    let (_network, client) = connect_to_reversed_epoch().await;
+    assert_reversed_epoch_is_refused(&client).await;
 }

@@ -6,25 +6,24 @@ use saltmarsh_node::{ArchiveConfig, NodeConfig};
 
 use super::Testbed;
 use crate::restart_records::restart_from_backups;
-use crate::support::{TIMEOUT, wait_until};
+use crate::support::{Network, TIMEOUT, wait_until};
 
-impl Testbed {
-    fn rotate_keys(&self, index: usize) {
-        let network = &self.network;
-        network
-            .run_command("export validators")
-            .assert_result(0, "");
-        (network.run_validator_command(index, "request update --new-keys")).assert_result(0, "");
+impl Network {
+    pub fn rotate_voting_keys(&self, index: usize) {
+        self.run_command("export validators").assert_result(0, "");
+        (self.run_validator_command(index, "request update --new-keys")).assert_result(0, "");
         for arguments in [
             &format!(
                 "validator sign request.json --administration-key administration/{index}.key -o signed.json"
             ),
             "governance submit signed.json",
         ] {
-            network.run_command(arguments).assert_result(0, "");
+            self.run_command(arguments).assert_result(0, "");
         }
     }
+}
 
+impl Testbed {
     fn erase_disk(&mut self, index: usize) {
         self.followers.kill_validator(index);
         fs::remove_dir_all(self.followers.layout().get_data_directory(index)).unwrap();
@@ -38,7 +37,7 @@ fn follower_survives_kills_an_empty_disk_and_key_rotations_of_its_source() {
     for round in 0..4 {
         heights.push(testbed.settle_transfer(0));
         match round {
-            0 => testbed.rotate_keys(0),
+            0 => testbed.network.rotate_voting_keys(0),
             1 => testbed.erase_disk(0),
             _ => testbed.followers.kill_validator(0),
         }
@@ -48,7 +47,7 @@ fn follower_survives_kills_an_empty_disk_and_key_rotations_of_its_source() {
                 let height = testbed.network.settle_transfer();
                 heights.push(height);
                 testbed.network.wait_for_height(height + 20);
-                testbed.rotate_keys(index);
+                testbed.network.rotate_voting_keys(index);
             }
         }
         let previous_height = *heights.last().unwrap();

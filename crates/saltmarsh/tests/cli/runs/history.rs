@@ -209,16 +209,28 @@ fn sends_no_row_after_the_reversal_of_its_registration() {
 
 #[test]
 fn reports_no_row_as_settled_after_it_has_seen_a_reversal() {
-    check_retry_across_a_reversal(std::time::Duration::ZERO);
+    check_retry_across_a_reversal(Testbed::restart_with_data_loss);
 }
 
 /// After 5 s the outbox checks the restart records again, before it compares any block.
 #[test]
 fn reports_no_row_as_settled_after_it_has_read_a_restart_record() {
-    check_retry_across_a_reversal(std::time::Duration::from_secs(5));
+    check_retry_across_a_reversal(|testbed| {
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        testbed.restart_with_data_loss();
+    });
 }
 
-fn check_retry_across_a_reversal(restart_delay: std::time::Duration) {
+/// The run then finds neither a reversed payment in the record, nor a new restart record.
+#[test]
+fn reports_no_row_as_settled_after_another_process_has_corrected_the_record() {
+    check_retry_across_a_reversal(|testbed| {
+        testbed.restart_with_data_loss();
+        (testbed.pay_rows("a/2.csv other", "0,701,5,,,")).assert_result(0, "");
+    });
+}
+
+fn check_retry_across_a_reversal(restart_network: fn(&mut Testbed)) {
     let (mut testbed, rows) = (Testbed::start(), "0,700,1,,,|1,700,2,,,");
     testbed.drain_account(1);
     testbed.back_up_validator();
@@ -227,8 +239,7 @@ fn check_retry_across_a_reversal(restart_delay: std::time::Duration) {
     let mut runs = [testbed.spawn_rows("a/1.csv may --retry-rejected", rows)];
     let batches = testbed.wait_for_batches(&mut runs);
     testbed.stop_validator();
-    std::thread::sleep(restart_delay);
-    testbed.restart_with_data_loss();
+    restart_network(&mut testbed);
     testbed.release_batches(batches);
     let [output] = runs.map(wait_for_output);
     output.assert_result(4, "restart with data loss");
