@@ -28,7 +28,7 @@ A quorum has left the reversed chain, so its certificates age. `accept_finalizat
 
 Rule 3 needs no record, so it also holds for a client of one follower. It also ends a feed that was still reading below the restart height.
 
-Two readers skip rules 1 and 2. A certificate that only confirms a height must not wait for the records, whose verification needs such certificates.
+Two readers skip rules 1 and 2. A poll that verifies the records must not wait for them. A reader of heights asks for them once, as described below.
 The outbox's comparison of anchors checks the restart block itself.
 
 ## Costs elsewhere
@@ -39,11 +39,13 @@ The outbox's comparison of anchors checks the restart block itself.
 
 ## What a review found
 
-A server that replays the reversed chain's latest certificate still blocks a client that lacks the records. On real processes, such a client confirmed height 129 while the chain was at 4.
-Its balance, statement and feed requests then timed out. None returned reversed data. A reversed transition had the same effect, and it also blocked a client that knew the record.
-That client now refuses the transition. The first case is a [known issue](../docs/known-issues.md#clients-and-monitoring).
+A server that replayed the reversed chain's latest certificate could block a new client. On real processes, the client confirmed height 129 while the chain was at 4.
+Its balance, statement and feed requests then timed out. None returned reversed data. A reversed transition had the same effect, also on a client that knew the record.
 
-| Option | Why it is not built |
+Before an old certificate raises `min_height`, the client now asks all validators for the records. It continues without them after half of its read timeout, so that heights stay readable in an outage.
+A client that knows a record refuses the transitions that it reverses. A new client can still [enter a reversed epoch](../docs/known-issues.md#clients-and-monitoring), and then returns nothing.
+
+| Option for that case | Why it is not built |
 |---|---|
-| Ask for the records before an old certificate raises the height or the epoch | Verifying a record polls the latest certificates for 2 s. During a stall, the request would use up that time, and a record of retired keys could then pass. |
-| Lower `min_height` and the epoch when a record arrives | The endpoints and the dispatcher assume that epochs only advance. |
+| Ask for the records before following an old transition | Verifying a record polls the latest certificates for 2 s. During a stall, the request would use up that time, and a record of retired keys could then pass. |
+| Leave the epoch when a record arrives | The endpoints and the dispatcher assume that epochs only advance. |

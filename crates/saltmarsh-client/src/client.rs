@@ -49,6 +49,8 @@ pub(crate) struct SharedState {
     pub restarts_checked_at: tokio::sync::Mutex<Option<(Instant, u64)>>,
     /// By record number, the lowest `timestamp_ms` of a certificate that descends from the restart block.
     /// The blocks that the record reverses have lower ones.
+    /// When [`Client::probe_restart_history`] last ended. It is held meanwhile.
+    pub restarts_probed_at: tokio::sync::Mutex<Option<Instant>>,
     pub restart_links: Mutex<BTreeMap<u64, u64>>,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
@@ -72,6 +74,7 @@ impl Client {
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
             restarts_checked_at: Default::default(),
+            restarts_probed_at: Default::default(),
             restart_links: Default::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),

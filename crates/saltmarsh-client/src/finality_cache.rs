@@ -65,13 +65,19 @@ impl Finality {
 
     /// Whether `header` cannot descend from the restart block at or below its height.
     pub fn is_reversed(&self, header: &Header) -> bool {
-        let restarts = self.restarts.read();
-        restarts
-            .find_record_at(header.height)
-            .is_some_and(|record| match header.height == record.height {
-                true => header.compute_digest() != record.block_digest,
-                false => (header.epoch, header.view) < (record.epoch, record.view),
-            })
+        let restarts = self.get_restart_history();
+        let Some(record) = restarts.find_record_at(header.height) else {
+            return false;
+        };
+        // The views of a later epoch show nothing, but the block that ends the record's epoch does.
+        let chain = self.chain.read();
+        let transition = (chain.transitions().get(record.epoch.0 as usize))
+            .filter(|_| header.epoch > record.epoch);
+        let header = transition.map_or(header, |transition| &transition.finalization.header);
+        match header.height == record.height {
+            true => header.compute_digest() != record.block_digest,
+            false => (header.epoch, header.view) < (record.epoch, record.view),
+        }
     }
 
     pub fn get_validator_set(&self) -> ValidatorSet {

@@ -278,8 +278,8 @@ impl Client {
                 "finalized_height {height} is below min_height {min_height}"
             )));
         }
-        if self.shared.options.verify_proofs && height > self.shared.finality.get_latest_block().0 {
-            self.verify_height(height, response).await?;
+        if self.shared.options.verify_proofs && height > self.min_height() {
+            self.verify_current_height(height, response).await?;
         }
         self.raise_min_height(height);
         Ok(())

@@ -77,6 +77,18 @@ impl Client {
         Ok(())
     }
 
+    /// Asks all validators once, unless it did so in the last 5 s. Unlike [`Self::update_restart_history`],
+    /// it does not wait for the end of an outage, because heights must be readable during one.
+    pub(crate) async fn probe_restart_history(&self) {
+        let mut probed_at = self.shared.restarts_probed_at.lock().await;
+        if probed_at.is_none_or(|probed_at| probed_at.elapsed() > MAX_CHECK_AGE) {
+            let known = self.shared.finality.get_restart_history();
+            let fetch = self.fetch_restart_history(&known);
+            let _ = timeout(self.shared.options.read_timeout / 2, fetch).await;
+            *probed_at = Some(Instant::now());
+        }
+    }
+
     /// Returns the current records. A client that is pinned, verifies no proofs, or has too few validators
     /// relies on one server's statement. That is not verified, so the client does not adopt it.
     pub(crate) async fn read_restart_history(&self) -> Result<Arc<RestartHistory>, ClientError> {

@@ -55,6 +55,31 @@ impl Client {
         Ok(certified)
     }
 
+    /// Like [`Self::verify_height`], for a height that becomes [`Self::min_height`].
+    pub(crate) async fn verify_current_height(
+        &self,
+        height: Height,
+        source: &Response,
+    ) -> Result<Header, ClientError> {
+        let header = self.verify_height(height, source).await?;
+        if height > self.min_height() {
+            self.remove_reversed_tip().await;
+        }
+        match self.shared.finality.is_reversed(&header) {
+            // The covering certificate can have come from another validator.
+            true => Box::pin(self.verify_height(height, source)).await,
+            false => Ok(header),
+        }
+    }
+
+    /// If the highest certificate is old, asks for the restart records, which remove it if it is reversed.
+    pub(crate) async fn remove_reversed_tip(&self) {
+        let highest = self.shared.finality.get_latest_finalization();
+        if highest.is_some_and(|highest| !self.is_recent(highest.header())) {
+            Box::pin(self.probe_restart_history()).await;
+        }
+    }
+
     /// Fails if the epoch, view or digest of `header` contradicts a known restart record.
     pub(crate) fn check_known_restarts(
         &self,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use http_body_util::BodyExt;
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_api::{ClaimRequest, Cursor, FeedPage};
 use saltmarsh_client::*;
@@ -332,45 +333,94 @@ async fn feed_routes_refuse_a_cursor_of_a_reversed_chain() {
     }
 }
 
-/// Reverses an epoch change. Returns a new client to which validator 3 replays a block after it.
-async fn connect_to_reversed_epoch() -> (Network, Client) {
+/// Returns the options of a client to which validator 3 replays a reversed block of `epoch`, 0 or 1.
+async fn prepare_replay(epoch: Epoch) -> (Network, ClientOptions) {
     let (mut network, _) = prepare_reversal().await;
     block_in_place(|| {
-        network.rotate_voting_keys(3);
+        (0..epoch.0).for_each(|_| network.rotate_voting_keys(3));
         network.count_transfers(3, network.settle_transfer());
     });
     let options = start_replay_proxies(&network).await;
-    let genesis = network.generated.genesis.clone();
     let recorder_options = ClientOptions {
         read_timeout: TIMEOUT,
         ..options.clone()
     };
-    let recorder = Client::new(genesis.clone(), recorder_options).unwrap();
+    let recorder = connect_client(&network, recorder_options);
     recorder.get_finalized_height().await.unwrap();
-    assert_eq!(recorder.validator_set().epoch(), Epoch(1));
+    assert_eq!(recorder.validator_set().epoch(), epoch);
 
     block_in_place(|| network.cluster.stop_all());
     let stopped_at = Instant::now();
     restart_with_data_loss(&mut network);
     let max_age = Duration::from_millis(MAX_CLOCK_SKEW_MS + 100);
     block_in_place(|| wait_until(|| stopped_at.elapsed() > max_age));
-    (network, Client::new(genesis, options).unwrap())
+    (network, options)
 }
 
-/// The current chain would answer no later read with that `min_height`, or in that epoch.
-async fn assert_reversed_epoch_is_refused(client: &Client) {
-    let _ = client.get_finalized_height().await;
-    assert_eq!(
-        (client.min_height(), client.validator_set().epoch()),
-        (Height(0), Epoch(0)),
-        "the client has adopted the reversed chain"
+fn connect_client(network: &Network, options: ClientOptions) -> Client {
+    Client::new(network.generated.genesis.clone(), options).unwrap()
+}
+
+/// Makes validators 0 to 2 state height 0, so that any other height is that of validator 3.
+async fn hide_heights(network: &Network, mut options: ClientOptions) -> ClientOptions {
+    let members = network.generated.genesis.validator_set().members();
+    for (endpoint, member) in options.endpoints[..3].iter_mut().zip(members) {
+        let url = member.api_url.clone();
+        let handle_request = move |request: hyper::Request<hyper::body::Incoming>| {
+            let url = url.clone();
+            async move {
+                let has_height = request.uri().path() == api::paths::NETWORK;
+                let response = forward_request(url, request, false).await?;
+                if !has_height || response.status() != 200 {
+                    return Ok(response);
+                }
+                let body = response.into_body().collect().await?.to_bytes();
+                let mut network: serde_json::Value = serde_json::from_slice(&body)?;
+                network["finalized_height"] = 0.into();
+                Ok(hyper::Response::new(network.to_string().into()))
+            }
+        };
+        endpoint.url = Some(start_proxy(handle_request).await);
+    }
+    options
+}
+
+async fn check_replayed_height(epoch: Epoch) {
+    let (network, mut options) = prepare_replay(epoch).await;
+    options.read_timeout = Duration::from_secs(20);
+    let poller = connect_client(&network, hide_heights(&network, options.clone()).await);
+    let readers = [(); 2].map(|()| connect_client(&network, options.clone()));
+    let (confirmed_height, height, block) = tokio::join!(
+        poller.confirm_finalized_height(),
+        readers[0].get_finalized_height(),
+        readers[1].get_block(api::BlockSelector::Latest, false),
     );
+    assert_eq!((confirmed_height, height.ok()), (Ok(Height(0)), None));
+    assert!(block.is_err(), "{block:?}");
+    // The current chain would answer no later read with a reversed `min_height`.
+    assert_eq!(readers.map(|client| client.min_height()), [Height(0); 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn client_with_the_restart_records_adopts_no_reversed_height_or_epoch() {
-    let (_network, client) = connect_to_reversed_epoch().await;
-    let started_at = Instant::now();
+async fn new_client_reports_no_height_of_a_reversed_chain() {
+    check_replayed_height(Epoch(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_client_reports_no_height_of_a_reversed_epoch() {
+    check_replayed_height(Epoch(1)).await;
+}
+
+async fn assert_reversed_epoch_is_refused(client: &Client) {
+    let _ = client.get_finalized_height().await;
+    let epoch = client.validator_set().epoch();
+    assert_eq!(epoch, Epoch(0), "the client has entered a reversed epoch");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_with_the_restart_records_enters_no_reversed_epoch() {
+    let (network, options) = prepare_replay(Epoch(1)).await;
+    let (client, started_at) = (connect_client(&network, options), Instant::now());
     while let Err(error) = client.update_restart_history().await {
         assert!(started_at.elapsed() < TIMEOUT, "{error}");
     }
@@ -378,8 +428,12 @@ async fn client_with_the_restart_records_adopts_no_reversed_height_or_epoch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the client has adopted the reversed chain")]
-async fn new_client_adopts_no_reversed_height_or_epoch() {
-    let (_network, client) = connect_to_reversed_epoch().await;
-    assert_reversed_epoch_is_refused(&client).await;
+#[should_panic(expected = "the client has entered a reversed epoch")]
+async fn new_client_enters_no_reversed_epoch() {
+    let (network, options) = prepare_replay(Epoch(1)).await;
+    let options = ClientOptions {
+        read_timeout: Duration::from_secs(20),
+        ..options
+    };
+    assert_reversed_epoch_is_refused(&connect_client(&network, options)).await;
 }
