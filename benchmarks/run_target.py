@@ -80,6 +80,7 @@ def list_targets() -> dict[str, list[str]]:
         "O7-partition": emulate("partition_restart", 151),
         "H1": emulate("held_payments", 13),
         "R2": emulate("peak_reads", 13),
+        "R3": emulate("feed_resumption", 13),
         "R4": emulate("peak_singles", 13, followers),
     }
 
@@ -114,6 +115,8 @@ def format_figures(report: dict[str, Any]) -> str:
     }
     if "feed_latency_ms" in report:
         figures["feed_p99_ms"] = report["feed_latency_ms"]["p99"]
+    if "feed_catch_up_ms" in report:
+        figures["feed_catch_up_max_ms"] = report["feed_catch_up_ms"]["max"]
     if holds := report.get("holds"):
         figures["hold_p50_ms"] = holds["latency_ms"]["p50"]
         figures["hold_p99_ms"] = holds["latency_ms"]["p99"]

@@ -229,6 +229,8 @@ pub struct FeedConsumption {
     pub entries_hash: Digest,
     /// Pairs of the time from a block's timestamp to the arrival of entries, and their number.
     pub deliveries: Vec<(Microseconds, u64)>,
+    /// From `traffic.feed_start_s` until the consumer lacked at most the latest known block, or stopped.
+    pub catch_up_us: Microseconds,
 }
 
 /// Adds every field of `entry` to `hasher`.

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::Session;
-use crate::clock::{MILLISECOND, Microseconds, SECOND};
+use crate::clock::{MILLISECOND, Microseconds, SECOND, convert_seconds};
 use crate::history::{FeedConsumption, Record, hash_feed_entry};
 use crate::traffic::RESOLVED_HOLD_TIMEOUT_MS;
 
@@ -67,6 +67,9 @@ impl Session {
         bank: Option<Participant>,
         stop_receiver: watch::Receiver<Option<StopCondition>>,
     ) {
+        let start_us = convert_seconds(self.workload.traffic.feed_start_s);
+        tokio::time::sleep(self.clock.get_duration_until(start_us)).await;
+        let mut caught_up_us = None;
         // The checker compares the deliveries with the ledger.
         let mut feed = client
             .open_feed(FeedOptions {
@@ -116,7 +119,11 @@ impl Session {
             entries
                 .iter()
                 .for_each(|entry| hash_feed_entry(&mut hasher, entry));
+            if feed.cursor().height.0 >= self.max_height.load(Ordering::Relaxed) {
+                caught_up_us.get_or_insert(self.clock.get_time_us());
+            }
         };
+        let catch_up_us = caught_up_us.unwrap_or(self.clock.get_time_us()) - start_us;
         answers.join_all().await;
         self.recorder.append_record(Record::Feed(FeedConsumption {
             participant,
@@ -124,6 +131,7 @@ impl Session {
             end_cursor: feed.position(),
             entries_hash: hasher.finalize(),
             deliveries,
+            catch_up_us,
         }));
     }
 }

@@ -59,6 +59,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feed_latency_ms: Option<Latency>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub feed_catch_up_ms: Option<Latency>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub holds: Option<HoldReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerReport>,
@@ -200,6 +202,9 @@ impl Report {
                         .iter()
                         .flat_map(|feed| feed.deliveries.iter().copied()),
                 )
+            }),
+            feed_catch_up_ms: (analysis.workload.traffic.feed_start_s > 0.0).then(|| {
+                Latency::from_weighted(history.feeds.iter().map(|feed| (feed.catch_up_us, 1)))
             }),
             holds: HoldReport::new(history),
             followers: followers::build_follower_reports(analysis),

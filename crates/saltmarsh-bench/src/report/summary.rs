@@ -168,6 +168,11 @@ impl Display for Report {
                 .iter()
                 .map(|latency| ("feed delivery", latency.to_string())),
         );
+        rows.extend(
+            self.feed_catch_up_ms
+                .iter()
+                .map(|latency| ("feed catch-up", latency.to_string())),
+        );
         rows.extend(self.holds.iter().flat_map(HoldReport::list_rows));
         rows.extend(
             usage

@@ -31,6 +31,7 @@ fn add_consumer(run: &mut SyntheticRun, alter_entries: fn(&mut Vec<FeedEntry>)) 
         .iter()
         .for_each(|entry| hash_feed_entry(&mut hasher, entry));
     run.history.feeds.push(FeedConsumption {
+        catch_up_us: 0,
         participant: ParticipantId(1),
         target_height: BLOCK_COUNT,
         end_cursor: Cursor::from_height(Height(BLOCK_COUNT + 1)),

@@ -212,6 +212,7 @@ fn wan_delays_finality_and_supports_loss_and_partitions() {
     let overrides = [
         "links.loss_percent=2",
         "traffic.feed_consumers=2",
+        "traffic.feed_start_s=1",
         "fault=[{at_s=1,duration_s=2,kind='partition',validators='0-1'}]",
     ];
     let report = run_workload_with(&["run", "--wan"], "reference", &overrides).report;
@@ -219,6 +220,7 @@ fn wan_delays_finality_and_supports_loss_and_partitions() {
     assert!(report["finality_latency_ms"]["p50"].as_f64() >= Some(80.0));
     assert!(report["max_finality_gap_ms"].as_f64() > Some(1000.0));
     assert!(report["reads"]["balance"]["latency_ms"]["p50"].as_f64() >= Some(2.0));
+    assert!(report["feed_catch_up_ms"]["p50"].as_f64() >= Some(2.0));
     assert!(report["emulator"]["loss_drop_count"].as_u64() > Some(0));
     assert!(report["emulator"]["lateness_ms"]["max"].as_f64() > Some(0.0));
     assert!(report["per_validator"]["sent_packets_per_block"]["median"].as_u64() >= Some(3));
