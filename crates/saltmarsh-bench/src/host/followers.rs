@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use saltmarsh_devnet::{Endpoints, PortReservation, Source, generate_follower};
 use saltmarsh_node::NodeConfig;
 use saltmarsh_types::{Decode, Header};
+use tempfile::TempDir;
 
 use super::processes::Processes;
 use super::schedule::ValidatorState;
@@ -23,6 +24,7 @@ pub struct Followers<'a> {
     pub processes: Processes,
     events: Receiver<(usize, ValidatorEvent)>,
     _ports: PortReservation,
+    _data_directories: Vec<TempDir>,
 }
 
 impl<'a> Followers<'a> {
@@ -34,7 +36,7 @@ impl<'a> Followers<'a> {
             0 => 0,
             follower_count => validator_count + follower_count,
         })?;
-        let mut sources = BTreeMap::new();
+        let (mut sources, mut data_directories) = (BTreeMap::new(), Vec::new());
         for (index, follower) in workload.followers.iter().enumerate() {
             for &validator in &follower.sources {
                 let endpoints = match workload.links {
@@ -49,13 +51,19 @@ impl<'a> Followers<'a> {
                 .map(|validator| sources[validator].clone());
             let api_port = reservation.ports()[validator_count + index];
             generate_follower(layout, &Vec::from_iter(own_sources), api_port)?;
+            let path = layout.to_follower_layout().get_node_config_file(index);
+            let mut config = NodeConfig::load(&path)?;
             if workload.links.is_some() {
-                let path = layout.to_follower_layout().get_node_config_file(index);
-                let mut config = NodeConfig::load(&path)?;
                 config.peer.source_address =
                     Some(get_source_address(validator_count + index).into());
-                config.save(&path)?;
             }
+            if let Some(parent) = &follower.data_directory {
+                let directory = TempDir::with_prefix_in("follower-", parent)
+                    .with_context(|| format!("follower.{index}.data_directory is not writable"))?;
+                config.data_directory = directory.path().to_owned();
+                data_directories.push(directory);
+            }
+            config.save(&path)?;
         }
         let (event_sender, events) = channel();
         Ok(Self {
@@ -63,6 +71,7 @@ impl<'a> Followers<'a> {
             processes: Processes::for_followers(network, log_directory, event_sender)?,
             events,
             _ports: reservation,
+            _data_directories: data_directories,
         })
     }
 
