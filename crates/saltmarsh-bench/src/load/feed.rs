@@ -119,7 +119,7 @@ impl Session {
             entries
                 .iter()
                 .for_each(|entry| hash_feed_entry(&mut hasher, entry));
-            if feed.cursor().height.0 >= self.max_height.load(Ordering::Relaxed) {
+            if feed.position().height.0 >= self.max_height.load(Ordering::Relaxed) {
                 caught_up_us.get_or_insert(self.clock.get_time_us());
             }
         };
