@@ -102,8 +102,12 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
     let output = workspace.run_expecting(&format!("{issue} --config one-endpoint.toml"), 4);
     assert!(String::from_utf8_lossy(&output.stderr).contains("cannot confirm a validator's claim"));
 
-    workspace
-        .run_command("participant set-offline-key --public-key offline.key.pub --config bank.toml");
+    // Two validators that lag would refuse a batch that depends on `result`.
+    let wait_for_validators = |result: &serde_json::Value| {
+        (0..4).for_each(|index| network.wait_for_validator_height(index, &result["height"]));
+    };
+    let set_key = "participant set-offline-key --public-key offline.key.pub --config bank.toml";
+    wait_for_validators(&workspace.run_json(set_key));
     workspace.run_expecting(
         "participant set-offline-key --public-key next-0.key.pub --config bank.toml",
         3,
@@ -112,9 +116,7 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
         workspace.run_json("participant suspend --offline-key offline.key --config bank.toml");
     let resume = approve_action(&network, "resume", "resume --participant 2", QUORUM);
     let pay = "transfer --from 1001 --to 1 --amount 250 --config bank.toml";
-    for index in 0..4 {
-        network.wait_for_validator_height(index, &suspension["height"]);
-    }
+    wait_for_validators(&suspension);
     workspace.assert_failure(pay, "participant 2 is suspended");
     for (result, signer, expected) in [
         (&suspension, "offline:2", "suspension of participant 2"),
@@ -131,7 +133,7 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
         let report = workspace.run_command(&format!("verify {id}.proof --genesis genesis.json"));
         assert!(report.contains(expected), "{report}");
     }
-    workspace.run_command(&resume);
+    wait_for_validators(&workspace.run_json(&resume));
     workspace.run_command(pay);
 
     let outdated = approve_action(

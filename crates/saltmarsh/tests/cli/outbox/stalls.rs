@@ -135,7 +135,7 @@ async fn check_payment_with_slow_signer(protocol_version: ProtocolVersion) {
     is_slow.store(false, Ordering::SeqCst);
     repeat_payment(&outbox, 0, None).await;
     assert!(
-        result.unwrap().is_ok(),
+        matches!(result, Ok(Ok(_))),
         "a slow host cannot pay while another one does"
     );
 }
@@ -183,7 +183,7 @@ async fn check_payment_with_slow_feed(protocol_version: ProtocolVersion) {
     repeat_payment(&outbox, 0, None).await;
     crate::payment_files::assert_paid_amount(&network, 1);
     assert!(
-        result.unwrap().is_ok(),
+        matches!(result, Ok(Ok(_))),
         "a host that lags cannot pay while another one does"
     );
 }

@@ -1,17 +1,17 @@
 //! Runs on a chain whose blocks are pruned or reversed.
 
+use saltmarsh_devnet::NetworkLayout;
+use saltmarsh_node::NodeConfig;
+
 use super::testbed::{MONTH_HOURS, Testbed, wait_for_output};
 use crate::support::wait_until;
 
 #[test]
 fn pays_a_new_run_but_not_an_old_one_after_the_validator_has_pruned() {
-    let testbed = Testbed::start_with(|spec| {
-        spec.parameters.batch_ttl_ms = 6000;
+    let mut testbed = Testbed::start_with(|spec| {
         spec.parameters.block_interval_ms = 50;
         spec.parameters.checkpoint_interval_blocks = 4;
         spec.parameters.checkpoint_delay_blocks = 2;
-        spec.node_config.storage.max_payload_bytes = Some(0);
-        spec.node_config.storage.prune_without_archive = true;
     });
     let (paid_row, killed_row) = ("0,700,1,,,", "0,700,2,,,");
     testbed
@@ -22,6 +22,13 @@ fn pays_a_new_run_but_not_an_old_one_after_the_validator_has_pruned() {
         .pay_rows("a/1.csv paid", paid_row)
         .assert_result(9, "");
     let height = testbed.finalize_block();
+    // Pruning starts only now, because each host had to read the other one's payments.
+    let config_path = NetworkLayout::new(&testbed.directory).get_node_config_file(0);
+    let mut config = NodeConfig::load(&config_path).unwrap();
+    config.storage.max_payload_bytes = Some(0);
+    config.storage.prune_without_archive = true;
+    config.save(&config_path).unwrap();
+    testbed.advance_time(1);
     wait_until(|| {
         let feed = testbed.spawn_command("operator", &format!("feed --cursor {height}"));
         wait_for_output(feed).stderr.contains("history_pruned")
