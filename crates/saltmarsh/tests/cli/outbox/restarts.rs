@@ -33,6 +33,16 @@ pub fn sign_restart_at(network: &Network, header: &Header) -> RestartHistory {
     RestartHistory::assemble(vec![record], validators, [signature]).unwrap()
 }
 
+/// The validator lacks the record that its proxy serves, so it would refuse a cursor with that record's tag.
+fn remove_cursor_tag(uri: &str) -> String {
+    match uri.split_once("%40") {
+        Some((prefix, suffix)) => {
+            prefix.to_owned() + suffix.trim_start_matches(|digit: char| digit.is_ascii_hexdigit())
+        }
+        None => uri.to_owned(),
+    }
+}
+
 /// Opens the outbox of `host_name`. Its validator serves `history`, and lacks the header at `lost_heights`.
 pub async fn open_with_history(
     network: &Network,
@@ -44,8 +54,9 @@ pub async fn open_with_history(
     let config = start_proxies(network, move |_, url, request| {
         let (encoding, lost_heights) = (encoding.clone(), lost_heights.clone());
         async move {
-            let (head, body) = request.into_parts();
+            let (mut head, body) = request.into_parts();
             let body = body.collect().await?.to_bytes();
+            head.uri = remove_cursor_tag(&head.uri.to_string()).parse()?;
             if head.uri.path() == paths::RESTARTS {
                 return Ok(hyper::Response::new(Full::new(encoding)));
             }
