@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use saltmarsh_client::parse_reference;
 use saltmarsh_types::Height;
 
 use crate::workspace::Workspace;
@@ -69,4 +70,20 @@ fn extracts_claims_of_every_epoch_under_one_certificate() {
         &format!("audit data extract --batch 0:{first_id}"),
         "is corrupt",
     );
+}
+
+#[test]
+fn extracts_the_same_proof_for_a_text_reference_and_its_uuid() {
+    let workspace = Workspace::new();
+    write_history(&workspace, 3);
+    let extract_proof = |reference: &str| {
+        workspace.run_command(&format!("audit data extract --reference {reference}"));
+        workspace.run_command(&format!(
+            "verify proof.bin --genesis genesis.json --expect-reference {reference}"
+        ));
+        fs::read(workspace.get_path("proof.bin")).unwrap()
+    };
+    let text = format_reference(2);
+    let uuid = parse_reference(&text).to_string();
+    assert_eq!(extract_proof(&text), extract_proof(&uuid));
 }

@@ -8,6 +8,7 @@ mod restarts;
 #[path = "../support/workspace.rs"]
 mod workspace;
 
+use saltmarsh_client::parse_reference;
 use saltmarsh_crypto::Scheme;
 use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::testing::{
@@ -21,13 +22,13 @@ use workspace::Workspace;
 
 /// Returns the reference of the settled transfer in block `height`.
 fn format_reference(height: u64) -> String {
-    format!("00000000-0000-4000-8000-{height:012}")
+    format!("INV-{height}")
 }
 
 /// Returns a batch of one settled transfer of `amount` and one rejected transfer.
 fn sign_payments(writer: &HistoryWriter, amount: u64) -> Batch {
     let height = writer.ledger.get_finalized_header().height.next();
-    let reference = Some(format_reference(height.0).parse().unwrap());
+    let reference = Some(parse_reference(&format_reference(height.0)));
     let transfers = vec![
         Transfer {
             reference,

@@ -18,6 +18,7 @@ use serde_json::json;
 use super::report::classify_lookup;
 use super::{DataDirectory, start_progress_bar};
 use crate::commands::proof::BundleArguments;
+use crate::commands::transfer::parse_reference_argument;
 use crate::output::OutputArguments;
 use crate::output_file::{write_chain_output, write_proof_output};
 
@@ -25,8 +26,8 @@ use crate::output_file::{write_chain_output, write_proof_output};
 pub struct Arguments {
     #[command(flatten)]
     claims: BundleArguments,
-    /// Search all blocks for the transfers with this reference, and prove them (repeatable)
-    #[arg(long, value_name = "UUID", group = "BundleArguments")]
+    /// Search all blocks for the transfers with this UUID or text reference, and prove them (repeatable)
+    #[arg(long, value_parser = parse_reference_argument, group = "BundleArguments")]
     reference: Vec<Reference>,
     /// The proof file to write
     #[arg(long, short, default_value = "proof.bin", value_name = "FILE")]
