@@ -6,7 +6,7 @@ use std::sync::Arc;
 use saltmarsh_client::outbox::{
     BatchTag, ContentQuery, Outbox, OutboxError, Payment, PaymentReceipt, RecordStatus,
 };
-use saltmarsh_types::Reference;
+use saltmarsh_types::{Reference, Transfer};
 
 use crate::identity::{ReferencePrefix, get_reference_prefix, get_run_tag};
 
@@ -15,28 +15,42 @@ pub const DEFAULT_DUPLICATE_WINDOW_HOURS: u32 = 120;
 
 /// A row that would be sent.
 #[derive(Debug, Clone, Copy)]
-pub struct Candidate {
+pub struct Candidate<'a> {
     pub row_index: usize,
-    pub payment: Payment,
-    pub has_own_reference: bool,
+    pub transfer: &'a Transfer,
+    /// The own reference of `transfer`, or else the derived one.
+    pub reference: Reference,
     /// Whether the run that has derived the reference has attempted this payment.
     pub is_rejected_in_source: bool,
 }
 
-impl Candidate {
+impl Candidate<'_> {
+    pub fn build_payment(&self) -> Payment {
+        build_payment(self.transfer, self.reference)
+    }
+
+    pub fn has_own_reference(&self) -> bool {
+        self.transfer.reference.is_some()
+    }
+
     /// Returns the prefix of the run that has derived the reference, if any. A reference that is copied
     /// from results says as little about the invoice as it did in that run.
     fn find_source(&self) -> Option<ReferencePrefix> {
-        (!self.has_own_reference || self.payment.has_derived_reference())
-            .then(|| get_reference_prefix(self.payment.reference))
+        (!self.has_own_reference() || self.build_payment().has_derived_reference())
+            .then(|| get_reference_prefix(self.reference))
     }
 
     fn build_query(&self) -> ContentQuery {
         ContentQuery {
-            content: self.payment.content(),
+            content: self.build_payment().content(),
             is_derived_only: self.find_source().is_none(),
         }
     }
+}
+
+pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
+    Payment::new(reference, transfer.payer, transfer.payee, transfer.amount)
+        .with_options(*transfer.options)
 }
 
 /// Which earlier payments the rows of one run are compared with.
@@ -51,7 +65,7 @@ pub struct DuplicateSearch {
 
 impl DuplicateSearch {
     pub fn get_start_ms(&self, candidate: &Candidate) -> u64 {
-        match candidate.has_own_reference {
+        match candidate.has_own_reference() {
             true => self.referenced_start_ms,
             false => self.unreferenced_start_ms,
         }
@@ -67,7 +81,7 @@ impl DuplicateSearch {
         &self,
         outbox: &Outbox,
         status: &RecordStatus,
-        candidates: &[Candidate],
+        candidates: &[Candidate<'_>],
     ) -> Result<Vec<(usize, PaymentReceipt)>, OutboxError> {
         let mut groups: HashMap<_, Vec<&Candidate>> = HashMap::new();
         for candidate in candidates {

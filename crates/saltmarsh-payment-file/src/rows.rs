@@ -11,7 +11,7 @@ use saltmarsh_client::outbox::{
 };
 use saltmarsh_types::{BatchId, Reference};
 
-use crate::duplicates::Candidate;
+use crate::duplicates::{self, Candidate};
 use crate::identity::{RunIdentity, get_run_tag};
 use crate::input::PaymentFile;
 use crate::row_state::RowState;
@@ -44,11 +44,11 @@ impl<'a> Rows<'a> {
         &self.states
     }
 
-    pub fn list_candidates(&self) -> Vec<Candidate> {
-        let build_candidate = |row_index| Candidate {
+    pub fn list_candidates(&self) -> Vec<Candidate<'a>> {
+        let build_candidate = |row_index: usize| Candidate {
             row_index,
-            payment: build_payment(self.file, &self.identity, row_index),
-            has_own_reference: self.file.rows[row_index].transfer.reference.is_some(),
+            transfer: &self.file.rows[row_index].transfer,
+            reference: self.identity.references[row_index],
             is_rejected_in_source: self.rejected_source_rows.contains(&row_index),
         };
         Vec::from_iter(self.list_open_rows().into_iter().map(build_candidate))
@@ -165,14 +165,10 @@ impl<'a> Rows<'a> {
 }
 
 fn build_payment(file: &PaymentFile, identity: &RunIdentity, row_index: usize) -> Payment {
-    let transfer = file.rows[row_index].transfer.clone();
-    Payment {
-        reference: identity.references[row_index],
-        payer: transfer.payer,
-        payee: transfer.payee,
-        amount: transfer.amount,
-        options: *transfer.options,
-    }
+    duplicates::build_payment(
+        &file.rows[row_index].transfer,
+        identity.references[row_index],
+    )
 }
 
 /// Returns the transfer that decided `result`, also if it has other content than the request.

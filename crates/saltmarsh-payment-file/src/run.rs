@@ -279,7 +279,7 @@ impl<'a> Run<'a> {
             self.registration.as_ref(),
         );
         if let Some(found) = registrations.find_equal_run(digest, own, start_ms)
-            && candidates.iter().any(|row| !row.has_own_reference)
+            && candidates.iter().any(|row| !row.has_own_reference())
         {
             return Err(RunError::EqualRun {
                 run_tag: get_run_tag(found.payment.reference),

@@ -22,7 +22,7 @@ pub async fn check_legacy_payments(
     registrations: &Registrations,
     file: &PaymentFile,
     run_tag: BatchTag,
-    candidates: &[Candidate],
+    candidates: &[Candidate<'_>],
     allow_duplicate: bool,
 ) -> Result<(), RunError> {
     check_references(outbox, file, candidates).await?;
@@ -31,7 +31,7 @@ pub async fn check_legacy_payments(
     }
     let queries = candidates
         .iter()
-        .map(|candidate| build_query(candidate.payment.content()));
+        .map(|candidate| build_query(candidate.build_payment().content()));
     let latest_payments = outbox
         .find_equal_payments(record, queries.collect(), 0, |_| true)
         .await?;
@@ -40,15 +40,15 @@ pub async fn check_legacy_payments(
     let get_row = |candidate: &Candidate| &file.rows[candidate.row_index];
     // A row that is dated after its latest equal payment is dated after all of them.
     let candidates = Vec::from_iter(candidates.iter().filter(|candidate| {
-        let content = candidate.payment.content();
+        let content = candidate.build_payment().content();
         let earliest_ms = get_row(candidate).execution_time.earliest_ms;
         unreferenced.contains_key(&content)
             || find_latest(content).is_some_and(|found| earliest_ms <= found.timestamp_ms())
     }));
 
     let payments = candidates.iter().flat_map(|candidate| {
-        let latest = find_latest(candidate.payment.content()).map(|found| found.payment);
-        latest.into_iter().chain([candidate.payment])
+        let latest = find_latest(candidate.build_payment().content()).map(|found| found.payment);
+        latest.into_iter().chain([candidate.build_payment()])
     });
     let references = payments
         .filter(|payment| !payment.has_derived_reference())
@@ -61,15 +61,15 @@ pub async fn check_legacy_payments(
     };
     let mut rows = Vec::new();
     for chunk in candidates.chunks(LOOKUP_ROW_COUNT) {
-        let references = Vec::from_iter(chunk.iter().map(|candidate| candidate.payment.reference));
+        let references = Vec::from_iter(chunk.iter().map(|candidate| candidate.reference));
         let attempts = outbox.list_attempts(record, &references).await?;
         rows.extend(chunk.iter().zip(attempts).map(|(candidate, attempts)| {
-            let (content, reference) = (candidate.payment.content(), candidate.payment.reference);
+            let (content, reference) = (candidate.build_payment().content(), candidate.reference);
             // An earlier release can have retried a rejected row under another reference.
             let is_old_row =
                 attempts.iter().any(is_legacy) || sources.find_source(reference).is_some();
             let has_own_reference =
-                candidate.has_own_reference && !candidate.payment.has_derived_reference();
+                candidate.has_own_reference() && !candidate.build_payment().has_derived_reference();
             let follows_legacy_payment = find_latest(content).is_none_or(is_legacy);
             let scope = match (is_old_row, has_own_reference, follows_legacy_payment) {
                 (true, _, _) | (false, false, true) => Scope::All,
@@ -104,13 +104,13 @@ pub async fn check_legacy_payments(
 async fn check_references(
     outbox: &Outbox,
     file: &PaymentFile,
-    candidates: &[Candidate],
+    candidates: &[Candidate<'_>],
 ) -> Result<(), RunError> {
     let mut errors = Vec::new();
     for chunk in candidates.chunks(LOOKUP_ROW_COUNT) {
         let requests = Vec::from_iter(chunk.iter().map(|candidate| PaymentRequest {
             allow_duplicate: true,
-            ..candidate.payment.into()
+            ..candidate.build_payment().into()
         }));
         let refusals = chunk
             .iter()
