@@ -19,14 +19,14 @@ pub struct Candidate<'a> {
     pub row_index: usize,
     pub transfer: &'a Transfer,
     /// The own reference of `transfer`, or else the derived one.
-    pub reference: Reference,
+    pub reference: &'a Reference,
     /// Whether the run that has derived the reference has attempted this payment.
     pub is_rejected_in_source: bool,
 }
 
 impl Candidate<'_> {
     pub fn build_payment(&self) -> Payment {
-        build_payment(self.transfer, self.reference)
+        build_payment(self.transfer, *self.reference)
     }
 
     pub fn has_own_reference(&self) -> bool {
@@ -37,7 +37,7 @@ impl Candidate<'_> {
     /// from results says as little about the invoice as it did in that run.
     fn find_source(&self) -> Option<ReferencePrefix> {
         (!self.has_own_reference() || self.build_payment().has_derived_reference())
-            .then(|| get_reference_prefix(self.reference))
+            .then(|| get_reference_prefix(*self.reference))
     }
 
     fn build_query(&self) -> ContentQuery {

@@ -109,7 +109,7 @@ fn write_rows(output: impl Write, rows: &Rows<'_>, is_registered: bool) -> Resul
     };
     // Consecutive rows mostly share their batch, whose fields are formatted once.
     let (mut batch_key, mut batch) = (None, BatchFields::new(None, run_tag));
-    for (row_index, (row, state)) in file.rows.iter().zip(rows.states()).enumerate() {
+    for (row_index, (row, state)) in file.rows.iter().zip(rows.list_states()).enumerate() {
         write_skipped_rows(&mut writer, row.line_number)?;
         let receipt = state.get_receipt();
         if batch_key != receipt.map(|receipt| receipt.batch_key) {

@@ -91,7 +91,10 @@ pub struct RowCounts {
 }
 
 impl RowCounts {
-    pub(crate) fn new(states: &[RowState], is_registered: bool) -> Self {
+    pub(crate) fn new<'a>(
+        states: impl IntoIterator<Item = &'a RowState>,
+        is_registered: bool,
+    ) -> Self {
         let mut counts = Self::default();
         for state in states {
             *match state {

@@ -21,7 +21,7 @@ const REFERENCES_PER_LOOKUP: usize = 10_000;
 pub struct Rows<'a> {
     pub file: &'a PaymentFile,
     pub identity: RunIdentity,
-    /// By row index.
+    /// By row index. It can be empty while all rows are unattempted, which saves 56 bytes for each.
     states: Vec<RowState>,
     /// By row index: the run's rejection that this invocation retries.
     retried_batch_ids: HashMap<usize, BatchId>,
@@ -34,21 +34,30 @@ impl<'a> Rows<'a> {
         Self {
             file,
             identity,
-            states: vec![RowState::UNATTEMPTED; file.rows.len()],
+            states: Vec::new(),
             retried_batch_ids: HashMap::new(),
             rejected_source_rows: HashSet::new(),
         }
     }
 
-    pub fn states(&self) -> &[RowState] {
-        &self.states
+    /// Returns the state of every row, by row index.
+    pub fn list_states(&self) -> impl Iterator<Item = &RowState> {
+        (0..self.file.rows.len()).map(|row_index| self.get_state(row_index))
     }
 
-    pub fn list_candidates(&self) -> Vec<Candidate<'a>> {
+    fn get_state(&self, row_index: usize) -> &RowState {
+        (self.states.get(row_index)).unwrap_or(&RowState::UNATTEMPTED)
+    }
+
+    fn allocate_states(&mut self) {
+        (self.states).resize(self.file.rows.len(), RowState::UNATTEMPTED);
+    }
+
+    pub fn list_candidates(&self) -> Vec<Candidate<'_>> {
         let build_candidate = |row_index: usize| Candidate {
             row_index,
             transfer: &self.file.rows[row_index].transfer,
-            reference: self.identity.references[row_index],
+            reference: &self.identity.references[row_index],
             is_rejected_in_source: self.rejected_source_rows.contains(&row_index),
         };
         Vec::from_iter(self.list_open_rows().into_iter().map(build_candidate))
@@ -66,7 +75,7 @@ impl<'a> Rows<'a> {
 
     /// Discards every row's result.
     pub fn reset_states(&mut self) {
-        self.states.fill(RowState::UNATTEMPTED);
+        self.states.clear();
     }
 
     /// Returns whether any of the open rows has an attempt with the run's tag. With `selects_retries`,
@@ -87,7 +96,7 @@ impl<'a> Rows<'a> {
                 let payment = build_payment(self.file, &self.identity, row_index);
                 let compute_state = |id| RowState::from_attempts(payment, run_tag, &attempts, id);
                 let retried_batch_id = self.retried_batch_ids.get(&row_index).copied();
-                self.states[row_index] = match compute_state(retried_batch_id) {
+                let state = match compute_state(retried_batch_id) {
                     RowState::Rejected(receipt) if selects_retries => {
                         let batch_id = receipt.batch_key.id;
                         self.retried_batch_ids.insert(row_index, batch_id);
@@ -95,10 +104,14 @@ impl<'a> Rows<'a> {
                     }
                     state => state,
                 };
+                if state != *self.get_state(row_index) {
+                    self.allocate_states();
+                    self.states[row_index] = state;
+                }
                 let is_by_source = |found: &PaymentReceipt| {
                     found.payment == payment && found.batch_tag() == get_run_tag(payment.reference)
                 };
-                if self.states[row_index].is_open() && attempts.iter().any(is_by_source) {
+                if state.is_open() && attempts.iter().any(is_by_source) {
                     self.rejected_source_rows.insert(row_index);
                 }
             }
@@ -114,6 +127,7 @@ impl<'a> Rows<'a> {
         report_progress: impl Fn(),
     ) -> Result<bool, OutboxError> {
         let row_indexes = self.list_open_rows();
+        self.allocate_states();
         let (file, identity, run_tag) = (self.file, &self.identity, self.identity.run_tag());
         let states = Cell::from_mut(&mut self.states[..]).as_slice_of_cells();
         for chunk in row_indexes.chunks(match is_sequential {
@@ -160,7 +174,7 @@ impl<'a> Rows<'a> {
     }
 
     fn list_open_rows(&self) -> Vec<usize> {
-        Vec::from_iter((0..self.states.len()).filter(|&row| self.states[row].is_open()))
+        Vec::from_iter((0..self.file.rows.len()).filter(|&row| self.get_state(row).is_open()))
     }
 }
 

@@ -86,12 +86,12 @@ impl<'a> Run<'a> {
     }
 
     /// By row index.
-    pub fn states(&self) -> &[RowState] {
-        self.rows.states()
+    pub fn list_states(&self) -> impl Iterator<Item = &RowState> {
+        self.rows.list_states()
     }
 
     pub fn count_rows(&self) -> RowCounts {
-        RowCounts::new(self.rows.states(), self.is_registered())
+        RowCounts::new(self.rows.list_states(), self.is_registered())
     }
 
     pub fn write_results(&self, path: &Path) -> anyhow::Result<()> {

@@ -26,7 +26,7 @@ pub fn write_status_report(
         xml.write_value("OrgnlMsgNmId", name)?;
         xml.write_value("OrgnlNbOfTxs", file.rows.len())
     })?;
-    for (row_index, (row, state)) in file.rows.iter().zip(run.states()).enumerate() {
+    for (row_index, (row, state)) in file.rows.iter().zip(run.list_states()).enumerate() {
         xml.write_parent("TxInfAndSts", |xml| {
             match header {
                 Some(_) => {

@@ -50,12 +50,13 @@ pub fn parse_payments(
         date_order: mapping.date_order,
         network_time: ledger.time,
     };
+    let line_count = text.lines().take(MAX_ROWS).count();
     let mut parser = FileParser {
         columns: &columns,
         format,
         header_line_number: header.line_number,
         structure: StructureChecker::new(&columns, format, ledger),
-        rows: RowParser::new(&columns, checker, ledger, mapping),
+        rows: RowParser::new(&columns, checker, ledger, mapping, line_count),
         title_matcher: TitleMatcher::new(mapping, format),
         title_checker: TitleChecker::new(mapping, checker, columns.amount_index),
         file: PaymentFile::new(&columns, header.delimiter, format, mapping),

@@ -35,7 +35,7 @@ pub struct RowParser<'a> {
     reference_part_indexes: Vec<usize>,
     has_version_8_references: bool,
     is_from_results: bool,
-    reference_lines: HashMap<Reference, usize>,
+    reference_lines: HashMap<Reference, u32>,
 }
 
 impl<'a> RowParser<'a> {
@@ -44,6 +44,7 @@ impl<'a> RowParser<'a> {
         checker: ValueChecker<'a>,
         ledger: &'a LedgerFacts,
         mapping: &Mapping,
+        expected_row_count: usize,
     ) -> Self {
         let mut reference_part_indexes: Vec<_> = (0..columns.roles.len())
             .filter(|&index| columns.roles[index] == Role::ReferencePart)
@@ -58,7 +59,10 @@ impl<'a> RowParser<'a> {
             reference_part_indexes,
             has_version_8_references: mapping.has_version_8_references,
             is_from_results: mapping.is_from_results,
-            reference_lines: HashMap::new(),
+            // A table that grows needs its old and its new memory at once.
+            reference_lines: HashMap::with_capacity(
+                columns.reference_index.map_or(0, |_| expected_row_count),
+            ),
         }
     }
 
@@ -189,7 +193,10 @@ impl<'a> RowParser<'a> {
         );
         let reference = parse_reference(&text);
         check_reference(reference)?;
-        match self.reference_lines.insert(reference, table.line_number) {
+        match self
+            .reference_lines
+            .insert(reference, table.line_number.try_into()?)
+        {
             Some(line_number) => bail!("reference {field:?} is also on line {line_number}"),
             None => Ok(Some(reference)),
         }

@@ -61,10 +61,10 @@ pub async fn check_legacy_payments(
     };
     let mut rows = Vec::new();
     for chunk in candidates.chunks(LOOKUP_ROW_COUNT) {
-        let references = Vec::from_iter(chunk.iter().map(|candidate| candidate.reference));
+        let references = Vec::from_iter(chunk.iter().map(|candidate| *candidate.reference));
         let attempts = outbox.list_attempts(record, &references).await?;
         rows.extend(chunk.iter().zip(attempts).map(|(candidate, attempts)| {
-            let (content, reference) = (candidate.build_payment().content(), candidate.reference);
+            let (content, reference) = (candidate.build_payment().content(), *candidate.reference);
             // An earlier release can have retried a rejected row under another reference.
             let is_old_row =
                 attempts.iter().any(is_legacy) || sources.find_source(reference).is_some();
