@@ -1,6 +1,7 @@
 //! Reads the headers and transactions of a message, and checks its counts and sums.
 
 use std::collections::HashMap;
+use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_payment_file::input::{MAX_ROWS, Row};
@@ -21,10 +22,16 @@ pub struct BodyParser<'a, ReportError> {
     pub ids: Vec<[String; ID_COLUMNS.len()]>,
     invalid_count: usize,
     reference_lines: HashMap<Reference, usize>,
+    /// Sends the reference of `rows[0]` as soon as that row is parsed.
+    first_reference_sender: Sender<Option<Reference>>,
 }
 
 impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
-    pub fn new(parser: TransactionParser<'a>, report_error: ReportError) -> Self {
+    pub fn new(
+        parser: TransactionParser<'a>,
+        report_error: ReportError,
+        first_reference_sender: Sender<Option<Reference>>,
+    ) -> Self {
         Self {
             parser,
             report_error,
@@ -32,6 +39,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
             ids: Vec::new(),
             invalid_count: 0,
             reference_lines: HashMap::new(),
+            first_reference_sender,
         }
     }
 
@@ -50,7 +58,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         // With another method, the banks settle this payment elsewhere.
         check_code(&header, "SttlmInf/SttlmMtd", &["CLRG"], mapping)?;
         if let Some(settlement) = header.find_element("SttlmInf")? {
-            check_children(settlement, "SttlmMtd ClrSys", mapping)?;
+            check_children(settlement, &["SttlmMtd", "ClrSys"], mapping)?;
         }
         check_code(&header, "GrpRtr", &["false", "0"], mapping)?;
         while let Some(start) = reader.read_start()? {
@@ -93,7 +101,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         &mut self,
         reader: &mut XmlReader<'_>,
         mut group: Element,
-        names: &str,
+        names: &[&str],
     ) -> Result<()> {
         let (layout, mapping) = (self.parser.layout, self.parser.mapping);
         let first_index = self.count_transactions();
@@ -150,6 +158,9 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
             && let Some(other_line) = self.reference_lines.insert(uetr, line_number)
         {
             bail!("UETR {uetr} is also in the transaction on line {other_line}");
+        }
+        if self.rows.is_empty() {
+            self.first_reference_sender.send(transfer.reference)?;
         }
         self.ids.push(list_ids(transaction).map(str::to_owned));
         self.rows.push(Row {

@@ -12,7 +12,6 @@ use crate::mapping::Mapping;
 
 pub const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
-/// The lists of names are separated by spaces.
 pub struct Layout {
     name_prefix: &'static str,
     versions: RangeInclusive<u8>,
@@ -21,19 +20,23 @@ pub struct Layout {
     pub amount_path: &'static str,
     pub date_name: &'static str,
     /// The elements beside the transactions in the body.
-    pub body_children: &'static str,
-    pub header_children: &'static str,
+    pub body_children: &'static [&'static str],
+    pub header_children: &'static [&'static str],
     /// The children of `PmtInf`, in a message that groups its transactions.
-    pub group_children: Option<&'static str>,
-    pub transaction_children: &'static str,
+    pub group_children: Option<&'static [&'static str]>,
+    pub transaction_children: &'static [&'static str],
     /// The child of a transaction that has its accounts and agents, if it has not them itself.
     pub chain_name: Option<&'static str>,
 }
 
-pub const CHAIN_CHILDREN: &str = "UltmtDbtr Dbtr DbtrAcct InitgPty DbtrAgt PrvsInstgAgt1 PrvsInstgAgt1Acct \
-    PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3 PrvsInstgAgt3Acct IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr \
-    CdtrAcct UltmtCdtr";
+#[rustfmt::skip]
+pub const CHAIN_CHILDREN: &[&str] = &[
+    "UltmtDbtr", "Dbtr", "DbtrAcct", "InitgPty", "DbtrAgt", "PrvsInstgAgt1", "PrvsInstgAgt1Acct",
+    "PrvsInstgAgt2", "PrvsInstgAgt2Acct", "PrvsInstgAgt3", "PrvsInstgAgt3Acct", "IntrmyAgt1",
+    "IntrmyAgt2", "IntrmyAgt3", "CdtrAgt", "Cdtr", "CdtrAcct", "UltmtCdtr",
+];
 
+#[rustfmt::skip]
 const LAYOUTS: [Layout; 3] = [
     Layout {
         name_prefix: "pain.001.001.",
@@ -42,14 +45,20 @@ const LAYOUTS: [Layout; 3] = [
         transaction_name: "CdtTrfTxInf",
         amount_path: "Amt/InstdAmt",
         date_name: "ReqdExctnDt",
-        body_children: "",
-        header_children: "MsgId CreDtTm NbOfTxs CtrlSum InitgPty FwdgAgt InitnSrc",
-        group_children: Some(
-            "PmtInfId PmtMtd ReqdAdvcTp BtchBookg NbOfTxs CtrlSum PmtTpInf ReqdExctnDt Dbtr DbtrAcct DbtrAgt \
-             UltmtDbtr ChrgBr ChrgsAcct ChrgsAcctAgt",
-        ),
-        transaction_children: "PmtId PmtTpInf Amt ChrgBr UltmtDbtr IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr \
-            CdtrAcct UltmtCdtr Purp RgltryRptg Tax RltdRmtInf RmtInf",
+        body_children: &[],
+        header_children: &[
+            "MsgId", "CreDtTm", "NbOfTxs", "CtrlSum", "InitgPty", "FwdgAgt", "InitnSrc",
+        ],
+        group_children: Some(&[
+            "PmtInfId", "PmtMtd", "ReqdAdvcTp", "BtchBookg", "NbOfTxs", "CtrlSum", "PmtTpInf",
+            "ReqdExctnDt", "Dbtr", "DbtrAcct", "DbtrAgt", "UltmtDbtr", "ChrgBr", "ChrgsAcct",
+            "ChrgsAcctAgt",
+        ]),
+        transaction_children: &[
+            "PmtId", "PmtTpInf", "Amt", "ChrgBr", "UltmtDbtr", "IntrmyAgt1", "IntrmyAgt2",
+            "IntrmyAgt3", "CdtrAgt", "Cdtr", "CdtrAcct", "UltmtCdtr", "Purp", "RgltryRptg", "Tax",
+            "RltdRmtInf", "RmtInf",
+        ],
         chain_name: None,
     },
     Layout {
@@ -59,14 +68,21 @@ const LAYOUTS: [Layout; 3] = [
         transaction_name: "CdtTrfTxInf",
         amount_path: "IntrBkSttlmAmt",
         date_name: "IntrBkSttlmDt",
-        body_children: "",
-        header_children: "MsgId CreDtTm BtchBookg NbOfTxs CtrlSum TtlIntrBkSttlmAmt IntrBkSttlmDt SttlmInf PmtTpInf \
-            InstgAgt InstdAgt",
+        body_children: &[],
+        header_children: &[
+            "MsgId", "CreDtTm", "BtchBookg", "NbOfTxs", "CtrlSum", "TtlIntrBkSttlmAmt",
+            "IntrBkSttlmDt", "SttlmInf", "PmtTpInf", "InstgAgt", "InstdAgt",
+        ],
         group_children: None,
-        transaction_children: "PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn AccptncDtTm InstdAmt \
-            XchgRate ChrgBr ChrgsInf PrvsInstgAgt PrvsInstgAgtAcct PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 \
-            PrvsInstgAgt2Acct PrvsInstgAgt3 PrvsInstgAgt3Acct InstgAgt InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 \
-            UltmtDbtr InitgPty Dbtr DbtrAcct DbtrAgt CdtrAgt Cdtr CdtrAcct UltmtCdtr Purp RgltryRptg Tax RltdRmtInf RmtInf",
+        transaction_children: &[
+            "PmtId", "PmtTpInf", "IntrBkSttlmAmt", "IntrBkSttlmDt", "SttlmPrty", "SttlmTmIndctn",
+            "AccptncDtTm", "InstdAmt", "XchgRate", "ChrgBr", "ChrgsInf", "PrvsInstgAgt",
+            "PrvsInstgAgtAcct", "PrvsInstgAgt1", "PrvsInstgAgt1Acct", "PrvsInstgAgt2",
+            "PrvsInstgAgt2Acct", "PrvsInstgAgt3", "PrvsInstgAgt3Acct", "InstgAgt", "InstdAgt",
+            "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3", "UltmtDbtr", "InitgPty", "Dbtr", "DbtrAcct",
+            "DbtrAgt", "CdtrAgt", "Cdtr", "CdtrAcct", "UltmtCdtr", "Purp", "RgltryRptg", "Tax",
+            "RltdRmtInf", "RmtInf",
+        ],
         chain_name: None,
     },
     Layout {
@@ -76,13 +92,20 @@ const LAYOUTS: [Layout; 3] = [
         transaction_name: "TxInf",
         amount_path: "RtrdIntrBkSttlmAmt",
         date_name: "IntrBkSttlmDt",
-        body_children: "OrgnlGrpInf",
-        header_children: "MsgId CreDtTm BtchBookg NbOfTxs CtrlSum GrpRtr TtlRtrdIntrBkSttlmAmt IntrBkSttlmDt SttlmInf \
-            PmtTpInf InstgAgt InstdAgt",
+        body_children: &["OrgnlGrpInf"],
+        header_children: &[
+            "MsgId", "CreDtTm", "BtchBookg", "NbOfTxs", "CtrlSum", "GrpRtr",
+            "TtlRtrdIntrBkSttlmAmt", "IntrBkSttlmDt", "SttlmInf", "PmtTpInf", "InstgAgt",
+            "InstdAgt",
+        ],
         group_children: None,
-        transaction_children: "RtrId OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR OrgnlClrSysRef \
-            OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt PmtTpInf RtrdIntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn \
-            RtrdInstdAmt XchgRate CompstnAmt ChrgBr ChrgsInf ClrSysRef InstgAgt InstdAgt RtrChain RtrRsnInf OrgnlTxRef",
+        transaction_children: &[
+            "RtrId", "OrgnlGrpInf", "OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR",
+            "OrgnlClrSysRef", "OrgnlIntrBkSttlmAmt", "OrgnlIntrBkSttlmDt", "PmtTpInf",
+            "RtrdIntrBkSttlmAmt", "IntrBkSttlmDt", "SttlmPrty", "SttlmTmIndctn", "RtrdInstdAmt",
+            "XchgRate", "CompstnAmt", "ChrgBr", "ChrgsInf", "ClrSysRef", "InstgAgt", "InstdAgt",
+            "RtrChain", "RtrRsnInf", "OrgnlTxRef",
+        ],
         chain_name: Some("RtrChain"),
     },
 ];
@@ -105,16 +128,16 @@ pub fn find_layout(message_name: &str) -> Result<&'static Layout> {
     })
 }
 
-pub fn check_child(parent: &str, child: &str, names: &str, mapping: &Mapping) -> Result<()> {
+pub fn check_child(parent: &str, child: &str, names: &[&str], mapping: &Mapping) -> Result<()> {
     ensure!(
-        names.split(' ').any(|name| name == child) || is_ignored(child, mapping),
+        names.contains(&child) || is_ignored(child, mapping),
         "{parent} has {child}, which can change a payment and is not applied; {}",
         describe_remedy(child)
     );
     Ok(())
 }
 
-pub fn check_children(element: &Element, names: &str, mapping: &Mapping) -> Result<()> {
+pub fn check_children(element: &Element, names: &[&str], mapping: &Mapping) -> Result<()> {
     let mut children = element.children.iter();
     children.try_for_each(|child| check_child(&element.name, &child.name, names, mapping))
 }

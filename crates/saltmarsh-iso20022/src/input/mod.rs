@@ -5,8 +5,13 @@ mod layout;
 mod parties;
 #[cfg(test)]
 mod tests;
+mod tokenizer;
 mod transaction;
 mod xml;
+
+use std::panic::resume_unwind;
+use std::sync::mpsc::{self, Sender};
+use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::UTF_8;
@@ -66,35 +71,19 @@ pub fn parse_message(
     };
     // Invalid bytes become U+FFFD, which no run ID, amount or key of a mapping has.
     let text = UTF_8.decode(contents).0;
-    let mut reader = XmlReader::new(&text);
-    let read_message = || {
-        let name = (find_document(&mut reader)?)
-            .context("the XML has no Document in an ISO 20022 namespace")?;
-        let parser = TransactionParser {
-            layout: find_layout(&name)?,
-            format,
-            mapping,
-            ledger,
-        };
-        let mut body = BodyParser::new(parser, report_error);
-        reader.set_namespace(Some(&format!("{NAMESPACE_PREFIX}{name}")));
-        let header = body.read_document(&mut reader)?;
-        let id = header.get_element("MsgId")?.get_text()?.to_owned();
-        reader.set_namespace(None);
-        ensure!(
-            find_document(&mut reader)?.is_none(),
-            "the file has more than one Document; pay each from its own file"
-        );
-        Ok((MessageHeader { id, name }, body))
-    };
-    let (header, body) =
-        read_message().with_context(|| format!("line {}", reader.get_line_number()))?;
-    body.check_transactions()?;
-
-    // One salt serves all transfers, because a salt per transfer would hash the message once for each.
-    let first_reference = body.rows[0].transfer.reference;
-    let salt = derive_message_salt(first_reference.unwrap_or(Reference(Uuid::nil())), contents);
-    let (message_digest, salt) = (compute_message_digest(&salt, contents), salt.to_string());
+    let (header, body, (message_digest, salt)) = thread::scope(|scope| {
+        // One salt serves all transfers, because a salt per transfer would hash the message once for each.
+        let (sender, receiver) = mpsc::channel::<Option<Reference>>();
+        let hasher = scope.spawn(move || {
+            let first_reference = receiver.recv()?.unwrap_or(Reference(Uuid::nil()));
+            let salt = derive_message_salt(first_reference, contents);
+            anyhow::Ok((compute_message_digest(&salt, contents), salt.to_string()))
+        });
+        let reader = XmlReader::new(scope, &text);
+        let (header, body) = read_message(reader, format, mapping, ledger, report_error, sender)?;
+        let digests = hasher.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+        anyhow::Ok((header, body, digests))
+    })?;
     let names = ID_COLUMNS
         .iter()
         .map(|(name, _)| *name)
@@ -111,6 +100,41 @@ pub fn parse_message(
         file.add_row(row, ids.iter().chain([&salt]).map(String::as_str));
     }
     Ok(Message { header, file })
+}
+
+/// Fails unless the message has a transaction, so success implies a value in `first_reference_sender`.
+fn read_message<'a, ReportError: FnMut(usize, anyhow::Error)>(
+    mut reader: XmlReader<'_>,
+    format: AmountFormat<'a>,
+    mapping: &'a Mapping,
+    ledger: &'a LedgerFacts,
+    report_error: ReportError,
+    first_reference_sender: Sender<Option<Reference>>,
+) -> Result<(MessageHeader, BodyParser<'a, ReportError>)> {
+    let read_documents = || {
+        let name = (find_document(&mut reader)?)
+            .context("the XML has no Document in an ISO 20022 namespace")?;
+        let parser = TransactionParser {
+            layout: find_layout(&name)?,
+            format,
+            mapping,
+            ledger,
+        };
+        let mut body = BodyParser::new(parser, report_error, first_reference_sender);
+        reader.set_namespace(Some(&format!("{NAMESPACE_PREFIX}{name}")));
+        let header = body.read_document(&mut reader)?;
+        let id = header.get_element("MsgId")?.get_text()?.to_owned();
+        reader.set_namespace(None);
+        ensure!(
+            find_document(&mut reader)?.is_none(),
+            "the file has more than one Document; pay each from its own file"
+        );
+        Ok((MessageHeader { id, name }, body))
+    };
+    let (header, body) =
+        read_documents().with_context(|| format!("line {}", reader.get_line_number()))?;
+    body.check_transactions()?;
+    Ok((header, body))
 }
 
 /// Passes through an envelope, which must have no values of its own, to the next `Document`, and returns the name of its message.

@@ -1,15 +1,16 @@
 //! Reads XML one subtree at a time, so that memory does not grow with the number of transactions.
 
+use std::thread::Scope;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use quick_xml::XmlVersion;
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesStart, Event};
-use quick_xml::name::ResolveResult;
-use quick_xml::{NsReader, XmlVersion};
 
-const MAX_DEPTH: usize = 64;
-const MAX_TAG_BYTES: usize = 4096;
+use super::tokenizer::{Tokens, spawn_tokenizer};
+
 /// The limit of one header or transaction, with all of its descendants.
-const MAX_SUBTREE_BYTES: u64 = 1 << 20;
+const MAX_SUBTREE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct Element {
@@ -65,7 +66,11 @@ pub struct Start {
 }
 
 pub struct XmlReader<'a> {
-    reader: NsReader<&'a [u8]>,
+    tokens: Tokens<'a>,
+    /// The end of the latest token in `text`.
+    offset: usize,
+    /// The namespace of the latest start tag.
+    element_namespace: Box<str>,
     text: &'a str,
     depth: usize,
     /// The namespace of the message, once it is known.
@@ -75,11 +80,14 @@ pub struct XmlReader<'a> {
 }
 
 impl<'a> XmlReader<'a> {
-    pub fn new(text: &'a str) -> Self {
-        let mut reader = NsReader::from_str(text);
-        reader.config_mut().expand_empty_elements = true;
+    pub fn new<'scope>(scope: &'scope Scope<'scope, '_>, text: &'a str) -> Self
+    where
+        'a: 'scope,
+    {
         Self {
-            reader,
+            tokens: spawn_tokenizer(scope, text),
+            offset: 0,
+            element_namespace: Box::default(),
             text,
             depth: 0,
             namespace: None,
@@ -97,12 +105,9 @@ impl<'a> XmlReader<'a> {
 
     pub fn get_line_number(&mut self) -> usize {
         let (start, line_number) = self.position;
-        let end = (self.reader.buffer_position() as usize).clamp(start, self.text.len());
-        let bytes = self.text.as_bytes()[start..end].iter();
-        self.position = (
-            end,
-            line_number + bytes.filter(|&&byte| byte == b'\n').count(),
-        );
+        let end = self.offset.clamp(start, self.text.len());
+        let line_breaks = memchr::memchr_iter(b'\n', &self.text.as_bytes()[start..end]);
+        self.position = (end, line_number + line_breaks.count());
         self.position.1
     }
 
@@ -122,16 +127,16 @@ impl<'a> XmlReader<'a> {
 
     /// Reads the content of `element`, whose start was the last event.
     pub fn read_subtree(&mut self, mut element: Element) -> Result<Element> {
-        let end_offset = self.reader.buffer_position() + MAX_SUBTREE_BYTES;
+        let end_offset = self.offset + MAX_SUBTREE_BYTES;
         self.read_content(&mut element, end_offset)?;
         Ok(element)
     }
 
-    fn read_content(&mut self, element: &mut Element, end_offset: u64) -> Result<()> {
+    fn read_content(&mut self, element: &mut Element, end_offset: usize) -> Result<()> {
         loop {
             let child = self.read_child(&mut element.text)?;
             ensure!(
-                self.reader.buffer_position() <= end_offset,
+                self.offset <= end_offset,
                 "a header or transaction exceeds the limit of {MAX_SUBTREE_BYTES} bytes in {}",
                 element.name
             );
@@ -146,8 +151,12 @@ impl<'a> XmlReader<'a> {
     /// Appends the character data before the next start or end tag to `text`.
     fn read_child(&mut self, text: &mut String) -> Result<Option<Element>> {
         loop {
-            let event = self.reader.read_event();
-            match event.map_err(|error| anyhow!("the XML is malformed: {error}"))? {
+            let token = self.tokens.next().context("the XML has no further token")?;
+            self.offset = token.end_offset;
+            if let Some(namespace) = token.changed_namespace {
+                self.element_namespace = namespace;
+            }
+            match token.event? {
                 Event::Start(start) | Event::Empty(start) => {
                     return self.start_element(&start).map(Some);
                 }
@@ -155,7 +164,6 @@ impl<'a> XmlReader<'a> {
                     self.depth -= 1;
                     return Ok(None);
                 }
-                Event::Text(content) if text.is_empty() && content.trim_ascii().is_empty() => {}
                 Event::Text(content) => text.push_str(&content.xml10_content()),
                 Event::CData(content) => text.push_str(&content.xml10_content()),
                 Event::GeneralRef(reference) => {
@@ -176,23 +184,10 @@ impl<'a> XmlReader<'a> {
 
     fn start_element(&mut self, start: &BytesStart<'_>) -> Result<Element> {
         self.depth += 1;
-        ensure!(
-            self.depth <= MAX_DEPTH,
-            "the nesting exceeds the limit of {MAX_DEPTH} elements"
-        );
-        ensure!(
-            start.len() <= MAX_TAG_BYTES,
-            "a tag exceeds the limit of {MAX_TAG_BYTES} bytes"
-        );
-        let (namespace, local_name) = self.reader.resolver().resolve_element(start.name());
-        let local_name = local_name.into_inner();
-        let name = match namespace {
-            ResolveResult::Bound(namespace) if self.namespace.as_deref() == Some(namespace.0) => {
-                local_name.to_owned()
-            }
-            ResolveResult::Bound(namespace) => format!("{{{}}}{local_name}", namespace.0),
-            ResolveResult::Unbound => format!("{{}}{local_name}"),
-            ResolveResult::Unknown(prefix) => bail!("the prefix {prefix:?} has no namespace"),
+        let (namespace, local_name) = (&self.element_namespace, start.local_name().into_inner());
+        let name = match !namespace.is_empty() && self.namespace.as_deref() == Some(namespace) {
+            true => local_name.to_owned(),
+            false => format!("{{{namespace}}}{local_name}"),
         };
         let mut currency = None;
         for attribute in start.attributes() {
