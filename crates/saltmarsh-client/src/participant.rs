@@ -124,16 +124,19 @@ impl Participant {
         assemble_batch(sign_and_verify(&self.signer, &message)?)
     }
 
-    /// Like [`Self::sign_batch`], but on another thread and with the signer's timeout of 60 s.
+    /// Like [`Self::sign_batch`], but on another thread. A signer that can block has a timeout of 60 s.
     pub async fn sign_in_background(
         &self,
         id: BatchId,
         content: BatchContent,
     ) -> Result<Batch, SubmitError> {
         let participant = self.clone();
-        self.runner
-            .run_signer(move || participant.sign_batch(id, &content))
-            .await
+        let sign = move || participant.sign_batch(id, &content);
+        if self.signer.can_block() {
+            return self.runner.run_signer(sign).await;
+        }
+        let result = tokio::task::spawn_blocking(sign).await;
+        result.map_err(|error| SubmitError::Signer(error.to_string()))?
     }
 
     /// Signs 1 to 4,000 `transfers`, which execute in order.

@@ -32,6 +32,12 @@ pub trait Signer: Send + Sync + 'static {
     ///
     /// It may block, and several threads may call it at once.
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError>;
+
+    /// Whether [`Self::sign_message`] can wait for a device, a service or a lock. Each call then gets its own
+    /// thread and a timeout. A signer that only computes returns false, and runs on the runtime's blocking pool.
+    fn can_block(&self) -> bool {
+        true
+    }
 }
 
 impl Signer for SecretKey {
@@ -42,6 +48,10 @@ impl Signer for SecretKey {
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
         Ok(self.sign(message).into())
     }
+
+    fn can_block(&self) -> bool {
+        false
+    }
 }
 
 impl<T: Signer + ?Sized> Signer for Arc<T> {
@@ -51,6 +61,10 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
         T::sign_message(self, message)
+    }
+
+    fn can_block(&self) -> bool {
+        T::can_block(self)
     }
 }
 

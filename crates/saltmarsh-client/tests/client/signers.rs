@@ -1,7 +1,9 @@
-//! A signer that blocks.
+//! The threads and timeouts of signers.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use saltmarsh_client::keys::SignerError;
@@ -149,4 +151,51 @@ async fn signs_concurrently_after_the_timeout_of_a_call_that_a_later_one_has_ove
         tokio::time::advance(Duration::from_secs(61)).await;
         blocked_task.await.unwrap().unwrap_err();
     }
+}
+
+/// Records the threads that call `key`.
+struct RecordingSigner {
+    key: SecretKey,
+    thread_ids: Mutex<HashSet<ThreadId>>,
+}
+
+impl Signer for RecordingSigner {
+    fn public_key(&self) -> &PublicKey {
+        self.key.public_key()
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
+        let thread_id = std::thread::current().id();
+        self.thread_ids.lock().unwrap().insert(thread_id);
+        self.key.sign_message(message)
+    }
+
+    fn can_block(&self) -> bool {
+        self.key.can_block()
+    }
+}
+
+#[test]
+fn key_in_memory_signs_on_the_blocking_pool() {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(1)
+        .thread_keep_alive(Duration::from_secs(3600))
+        .build()
+        .unwrap();
+    let signer = Arc::new(RecordingSigner {
+        key: SecretKey::generate(Scheme::ml_dsa44()),
+        thread_ids: Mutex::default(),
+    });
+    let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+    let client = Client::new(genesis, ClientOptions::default()).unwrap();
+    let participant = Participant::new(client, ParticipantId(0), signer.clone());
+    for _ in 0..3 {
+        let content = BatchContent::Transfers(vec![build_transfer(0, 1, 1)]);
+        let batch = participant.sign_in_background(generate_batch_id(), content);
+        runtime.block_on(batch).unwrap();
+    }
+    let pool_thread_id = runtime.spawn_blocking(|| std::thread::current().id());
+    let expected_ids = HashSet::from([runtime.block_on(pool_thread_id).unwrap()]);
+    assert_eq!(*signer.thread_ids.lock().unwrap(), expected_ids);
 }
