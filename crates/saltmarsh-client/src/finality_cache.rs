@@ -1,8 +1,9 @@
 //! The transitions, finalizations and restart records that a client has verified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 use saltmarsh_types::{
@@ -14,11 +15,15 @@ use crate::backoff::create_generator;
 use crate::certificate_slot::CertificateSlot;
 
 const MAX_CACHED_FINALIZATIONS: usize = 256;
+/// Each keeps a certificate, which takes 67 KB with 151 validators.
+const MAX_RECENT_VERIFICATIONS: usize = 4;
 
 pub(crate) struct Finality {
     pub chain: RwLock<TransitionChain>,
     /// By requested height. The finalization may be of a higher block.
     slots: Mutex<BTreeMap<Height, Arc<CertificateSlot>>>,
+    /// The latest arguments and results of [`Self::verify_signatures`].
+    recent_verifications: Mutex<VecDeque<(Finalization, Arc<VerifiedFinalization>)>>,
     /// Identifies this client to the validators that attach certificates to acknowledgements.
     pub session_id: u64,
     highest: Mutex<Option<Arc<VerifiedFinalization>>>,
@@ -33,6 +38,7 @@ impl Finality {
         Self {
             chain: RwLock::new(TransitionChain::new(genesis)),
             slots: Mutex::default(),
+            recent_verifications: Mutex::default(),
             session_id: create_generator().random(),
             highest: Mutex::default(),
             newest: Mutex::default(),
@@ -140,10 +146,7 @@ impl Finality {
                 .ok_or(ProofError::UnknownEpoch(header.epoch))?
                 .clone()
         };
-        let verified = Arc::new(VerifiedFinalization::new_batched(
-            finalization,
-            &validators,
-        )?);
+        let verified = self.verify_signatures(finalization, &validators)?;
         let update_maximum = |slot: &Mutex<Option<Arc<VerifiedFinalization>>>,
                               get_key: fn(&Header) -> (u64, Height)| {
             let mut slot = slot.lock();
@@ -153,6 +156,29 @@ impl Finality {
         };
         update_maximum(&self.highest, |header| (0, header.height));
         update_maximum(&self.newest, |header| (header.timestamp_ms, header.height));
+        Ok(verified)
+    }
+
+    /// Memoizes [`VerifiedFinalization::new_batched`], because an acknowledgement and feed pages can carry
+    /// one finalization. The signatures must be equal too, because callers export them in proofs.
+    fn verify_signatures(
+        &self,
+        finalization: &Finalization,
+        validators: &ValidatorSet,
+    ) -> Result<Arc<VerifiedFinalization>, ProofError> {
+        let recent = &self.recent_verifications;
+        if finalization.header.validator_set == validators.digest()
+            && let Some((_, verified)) = recent.lock().iter().find(|(key, _)| key == finalization)
+        {
+            return Ok(verified.clone());
+        }
+        let verified = Arc::new(VerifiedFinalization::new_batched(finalization, validators)?);
+        let mut key = finalization.clone();
+        // A slice would keep the whole response in memory.
+        key.certificate.signatures = Bytes::copy_from_slice(&key.certificate.signatures);
+        let mut recent = recent.lock();
+        recent.truncate(MAX_RECENT_VERIFICATIONS - 1);
+        recent.push_front((key, verified.clone()));
         Ok(verified)
     }
 }
@@ -165,6 +191,37 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn reuses_the_verification_of_an_identical_recent_finalization_only() {
+        let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+        let (finality, mut chain) = (Finality::new(genesis.clone()), TestChain::new(&genesis));
+        chain.append_block(vec![], vec![]);
+        let finalization = chain.certify_block(1);
+        let verified = finality.verify_finalization(&finalization).unwrap();
+        let is_reused = || {
+            let repeated = finality.verify_finalization(&finalization).unwrap();
+            Arc::ptr_eq(&verified, &repeated)
+        };
+        assert!(is_reused());
+
+        let (mut wrong_header, mut wrong_signature) = (finalization.clone(), finalization.clone());
+        wrong_header.header.timestamp_ms += 1;
+        let mut signatures = finalization.certificate.signatures.to_vec();
+        signatures[1] ^= 1;
+        wrong_signature.certificate.signatures = signatures.into();
+        for invalid in [&wrong_header, &wrong_signature, &wrong_signature] {
+            finality.verify_finalization(invalid).unwrap_err();
+        }
+
+        for height in (2..).take(MAX_RECENT_VERIFICATIONS) {
+            assert!(is_reused());
+            chain.append_block(vec![], vec![]);
+            let later = chain.certify_block(height);
+            finality.verify_finalization(&later).unwrap();
+        }
+        assert!(!is_reused());
+    }
 
     #[test]
     fn restart_removes_the_cached_finalizations_that_it_reverses() {
