@@ -42,10 +42,34 @@ The streams remove the feeds from the median. The tail that remains was not trac
 
 - The generators take 2.7 ms of CPU time per payment, which is 13 cores, and the machine is two-thirds busy. Each block wakes hundreds of clients at once, and each verifies the certificate.
   The generators' threads wait for a core 1.5 to 2.4 times as long as they compute. Real banks do not share a machine.
-- A third of that time is in threads that have exited. `Participant` starts a thread for each signature.
-- A client verifies a block's certificate up to three times: for an acknowledgement, for its feed, and for `wait_for_hold`.
 - If a watch starts at a cursor below the kept pages, its request is paced.
 
 With 4 validators, 8 banks and 100 payments per second on a shared machine, the streamed flow took 553 / 691 ms in one run.
 
 With more than 4,096 participants, most pages lack the head of their block. Those consumers stay paced. That case and 151 validators were not measured.
+
+## The SDK's CPU time
+
+In the runs above, `Participant` started a thread for each signature. A client also verified a block's certificate up to three times: for an acknowledgement, for its feed, and for `wait_for_hold`.
+
+These runs used `H1` with 200 banks, 500 payments per second for 12 s and the `dev` profile. The machine was fully busy, so they say nothing about latency.
+The variants of each group ran alternately, and each run passed the history check. The figures are the generators' CPU time per payment, in µs.
+
+| Group | Variant | Runs | Gain of the median |
+|---|---|---|---|
+| 1 | Neither change | 2,706, 2,529, 2,669 | |
+| 1 | An in-memory key signs on the blocking pool | 2,310, 2,222, 2,277 | 15% |
+| 1 | Verifications cached by SHA-256 (rejected) | 2,878, 2,853, 2,556 | none |
+| 1 | Both | 2,119, 2,040, 1,957 | 24% |
+| 2, under `perf` | The blocking pool | 2,370, 2,330, 2,310 | |
+| 2, under `perf` | That, and verifications cached by comparison | 2,175, 2,290, 1,965 | 7%, mostly noise |
+
+**Signatures.** A signer whose `can_block` is true, the default, still gets a thread per call. A reused thread could run a module's thread-local destructors
+[during the exit](bugs/token-crashes-at-exit.md), and a blocked call would [keep a thread of the pool](bugs/signer-outage-exhausts-threads.md).
+Signing on the runtime's own thread was rejected on paper: the batches of one `send_transfers` call would be signed one after the other.
+
+**Certificates.** The guess that their verification is a large cost was wrong with 13 validators. It had 2.4% to 3.4% of the samples, and has 2.1% to 2.3% with the cache.
+So the cache gains about 1%, which is less than the variation between runs. A certificate of 151 validators has 11 times as many signatures; that case was not measured.
+With a digest as the key, hashing took back about half of the gain. The client therefore keeps copies of its last four finalizations and compares them. All checks for reversals are outside the cache.
+
+**The rest** of the profile is flat. The kernel has a third of the samples, and HTTP/2, Tokio and memory allocation about a tenth each. New TLS connections have 6%.
