@@ -87,6 +87,7 @@ So a follower answers from the chain only while all of this holds:
 - A source that itself serves has been connected ever since the follower imported its latest block.
 - That import was at most `api.stall_timeout_ms` ago, 5 s by default.
 - The block's timestamp is at most that timeout plus `max_clock_skew_ms` behind the follower's clock.
+- The block's timestamp is after the follower's start ([why](bugs/follower-serves-a-lower-height.md)).
 - The block has its own finalization, and is at or above the first height that some source has claimed since the follower's start.
 
 Otherwise it answers `not_ready`, also while the whole network is stalled. Run NTP on it.

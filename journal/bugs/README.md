@@ -78,6 +78,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A resumed or concurrent file reported another file's payment as its own](file-claims-other-payment.md)
 - [`find` succeeded for another participant's payment](find-describes-another-payment.md)
 - [`find` reported an outage of the only archive as pruned history](find-hides-archive-outage.md)
+- [A follower with an old disk served a lower height](follower-serves-a-lower-height.md)
 - [One vote for a distant view hid a validator's omitted votes](future-vote-hides-omitted-votes.md)
 - [Outboxes that share a record closed a gap that was still open](gap-closed-against-stale-position.md)
 - [A file that was still being written was paid in part](growing-file-paid-in-part.md)

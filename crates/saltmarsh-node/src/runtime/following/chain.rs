@@ -32,6 +32,9 @@ pub(super) fn run_chain_loop(
     let mut imported_height = node.services.ledger.get_finalized_height();
     // The first height that each source claimed. A follower with a new disk serves nothing below all of them.
     let mut first_claims = BTreeMap::<ValidatorId, Height>::new();
+    // A source can lag behind what this follower served before it lost its disk, but a block that
+    // was proposed after this start is above all of that.
+    let started_at = read_clocks().monotonic;
     while !node.is_stopping() {
         let source_count = node.services.get_peer_positions().len();
         for event in events.drain(..) {
@@ -43,14 +46,16 @@ pub(super) fn run_chain_loop(
             has_changed = true;
         }
         chain.update_epoch()?;
-        let state = node.services.ledger.get_state();
+        let (state, now) = (node.services.ledger.get_state(), read_clocks());
+        let block_age_ms = now.unix_ms.saturating_sub(state.header().timestamp_ms);
         if std::mem::replace(&mut imported_height, state.height()) != state.height()
+            && Duration::from_millis(block_age_ms) <= now.monotonic - started_at
             && first_claims
                 .values()
                 .any(|&height| height <= state.height())
         {
             status.lock().serving_deadline = compute_serving_deadline(
-                read_clocks(),
+                now,
                 state.header().timestamp_ms,
                 node.get_stall_timeout_ms(),
                 state.validator_set().parameters().max_clock_skew_ms,

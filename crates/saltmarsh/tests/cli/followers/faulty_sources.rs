@@ -232,6 +232,35 @@ fn follower_serves_nothing_of_a_reversed_chain_that_its_only_source_presents_as_
     });
 }
 
+#[test]
+fn follower_with_an_empty_disk_serves_no_lower_height_from_a_source_that_lags() {
+    // Every block of this test is recent enough to serve.
+    let mut testbed = Testbed::generate(4, |spec| spec.parameters.max_clock_skew_ms = 30_000);
+    testbed.add_follower(&[0, 3]);
+    testbed.network.start_validators();
+    testbed.start_follower(0);
+    let first_height = testbed.network.settle_transfer();
+    testbed.network.count_transfers(3, first_height);
+    testbed.network.cluster.stop_validators(&[3]);
+    let heights = [first_height, testbed.network.settle_transfer()];
+    testbed.assert_transfers(0, &heights);
+
+    testbed.network.cluster.pause_validator(0);
+    testbed.erase_disk(0);
+    let data_directory = testbed.network.generated.layout.get_data_directory(3);
+    let (source, _) = FaultyNode::start_source(&testbed, 3, &data_directory, |_| {});
+    testbed.followers.start_validator(0).unwrap();
+    wait_until(|| {
+        let has_imported = testbed.get_gauge(0, "executed_height") >= Some(first_height);
+        let response = testbed.send_request(0, "/health/ready");
+        assert_eq!(testbed.read_payee(0), None);
+        has_imported && response.is_some_and(|(_, body)| body.contains("no source has a recent"))
+    });
+    drop(source);
+    testbed.network.cluster.resume_validator(0);
+    testbed.assert_transfers(0, &heights);
+}
+
 /// Blocks of a later epoch wait unverified. Each of these messages takes 128 KiB once it is decoded.
 #[test]
 fn follower_suspends_a_source_that_fills_its_memory_with_empty_items() {

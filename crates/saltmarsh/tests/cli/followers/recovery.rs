@@ -24,7 +24,7 @@ impl Network {
 }
 
 impl Testbed {
-    fn erase_disk(&mut self, index: usize) {
+    pub(super) fn erase_disk(&mut self, index: usize) {
         self.followers.kill_validator(index);
         fs::remove_dir_all(self.followers.layout().get_data_directory(index)).unwrap();
     }
