@@ -165,6 +165,14 @@ for ((round = 0; round < round_count; round++)); do
     control_validators start-saved "$victim,$follower"
     wait_until_all_ready
 
+    # The follower returns with an old disk just as one of its sources lags.
+    control_validators save "$follower"
+    control_validators pause "$victim"
+    sleep 1
+    control_validators start-saved "$follower"
+    control_validators resume "$victim"
+    wait_until_all_ready
+
     # The follower reaches only a leader that is cut off. Then no side has a quorum.
     leader=$(find_leader)
     partition_nodes 4 "$leader $follower" "$(list_other_validators "$leader")"
@@ -177,6 +185,10 @@ for ((round = 0; round < round_count; round++)); do
     control_validators kill all
     control_validators start all
     record_healing
+    wait_until_all_ready
+
+    # Two nodes lose the history of the whole round.
+    control_validators start-empty "$(find_leader),$follower"
     wait_until_all_ready
 done
 
