@@ -403,6 +403,11 @@ impl AnswerChecker<'_> {
             ("height_not_reached", Request::Statement { from_height, .. }) => {
                 known_height.max(from_height) > self.floor_height
             }
+            // A server can have executed the batch in a block that it does not show yet.
+            ("height_not_reached", Request::Submit { key, .. }) => {
+                let execution = self.ledger.executions.get(&key);
+                execution.is_some_and(|execution| execution.height > known_height)
+            }
             ("height_not_reached", _) => known_height > self.floor_height,
             (
                 "block_not_found",

@@ -581,6 +581,24 @@ fn reports_a_wrong_admission() {
 }
 
 #[test]
+fn accepts_height_not_reached_only_for_a_batch_in_a_block_that_was_not_shown() {
+    for is_shown in [false, true] {
+        let record = alter_exchange!({
+            request: Request::Submit { .. },
+            start_us,
+            end_us,
+            response: response @ Response::Batch { status: BatchStatus::Final(_), .. }
+        } => {
+            *response = Response::Error("height_not_reached".into());
+            *start_us = if is_shown { *end_us + 1 } else { 0 };
+        });
+        let report = run_check(&record, &OPTIONS);
+        let violations = report.list_violations(Promise::Statuses);
+        assert_eq!(violations.len(), usize::from(is_shown), "{report}");
+    }
+}
+
+#[test]
 fn reports_existing_history_that_is_not_found() {
     let record = alter_exchange!({ request: Request::Headers(height), response } if *height < 10
         => *response = Response::Error("block_not_found".into()));
