@@ -17,11 +17,16 @@ fn add_deadline(payment: Payment, deadline_ms: u64) -> Payment {
 }
 
 /// The stall outlasts the batch, so the outbox signs the payment again.
-async fn check_deadline_during_stall(batch_ttl_ms: u64, stall: Duration, timeout: Duration) {
+async fn check_deadline_during_stall(
+    batch_ttl_ms: u64,
+    stall: Duration,
+    timeout: Duration,
+    load_payer: fn(&Network, u32) -> Participant,
+) {
     let mut network = start_version_5_network(4, batch_ttl_ms);
     let (outbox, bank) = (
-        open_outbox_for_outage(&network, "host").await,
-        load_participant_for_outage(&network, 0),
+        proven_feed::open_for(&network, load_payer(&network, 0), "host").await,
+        load_payer(&network, 0),
     );
     assert!(
         outbox
@@ -79,13 +84,16 @@ async fn check_deadline_during_stall(batch_ttl_ms: u64, stall: Duration, timeout
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payment_sent_during_a_stall_misses_its_deadline() {
-    check_deadline_during_stall(6000, Duration::from_millis(7500), Duration::from_secs(1)).await;
+    let (stall, timeout) = (Duration::from_millis(7500), Duration::from_secs(1));
+    check_deadline_during_stall(6000, stall, timeout, load_participant_for_outage).await;
 }
 
+/// The stall exceeds the default `read_timeout`, which must not end the payment.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes 80 s"]
 async fn payment_sent_during_a_stall_of_75_s_misses_its_deadline() {
-    check_deadline_during_stall(60_000, Duration::from_secs(75), Duration::from_secs(10)).await;
+    let (stall, timeout) = (Duration::from_secs(75), Duration::from_secs(10));
+    check_deadline_during_stall(60_000, stall, timeout, load_participant).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -99,9 +99,16 @@ async fn a_retry_sends_nothing_while_a_server_hides_the_acceptance() {
                 outbox.find_payments(&references)
             );
             let errors = [sent.unwrap_err(), found.unwrap_err()];
-            let is_unresolved = |error: &_| matches!(error, OutboxError::UnresolvedHold { .. });
+            let is_unresolved =
+                |error: &OutboxError| matches!(error, OutboxError::UnresolvedHold { .. });
+            for error in &errors {
+                let is_expected = match is_unresolved(error) {
+                    true => error.may_have_executed(),
+                    false => error.to_string().contains("no result within the timeout"),
+                };
+                assert!(is_expected, "{lie:?}: {error:?}");
+            }
             if errors.iter().all(is_unresolved) {
-                assert!(errors.iter().all(OutboxError::may_have_executed));
                 break;
             }
             assert!(started_at.elapsed() < TIMEOUT, "{lie:?}: {errors:?}");
