@@ -43,7 +43,8 @@ pub enum StaleCursorError {
     #[error(
         "the cursor is of a chain that a restart has replaced from height {height} on; discard the \
          entries from that height on, and resume at cursor {resume_cursor}. Only if the entries before \
-         the cursor were all read after that restart, keep them and resume at cursor {current_cursor}",
+         the cursor were all read after the network's latest restart, keep them and resume at cursor \
+         {current_cursor}",
         height = resume_cursor.position.height
     )]
     Reversed {
@@ -225,6 +226,19 @@ mod tests {
                 Err(StaleCursorError::UnknownIncarnation(cursor))
             );
         }
+    }
+
+    /// A cursor without a tag can have been saved between two restarts.
+    #[test]
+    fn error_offers_the_second_cursor_only_for_entries_from_after_the_latest_restart() {
+        let cursor: FeedCursor = "500:3".parse().unwrap();
+        let error = cursor.check_chain(&build_history(&[100, 200])).unwrap_err();
+        let message = error.to_string();
+        assert!(message.contains("resume at cursor 100:0."), "{message}");
+        assert!(
+            message.contains("all read after the network's latest restart"),
+            "{message}"
+        );
     }
 
     #[test]
