@@ -11,6 +11,8 @@ keep their meaning. A cursor is refused if a later [restart record](../restart-r
 A feed reads the records before its first page, and after a gap of over 5 s between its certificates. It drops a page during which it has learned a record.
 An outdated tag therefore causes a refusal, and never an omission.
 
+A client without `verify_proofs` can get the records from one server, and a page from another that has missed the restart. So it checks the page's own tag too.
+
 For a plain HTTP consumer, the server applies the same rule to JSON pages and events. It cannot for binary pages, whose frozen format has no tag.
 
 | What the cursor names | Result |

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use saltmarsh_api::{
     BINARY_CONTENT_TYPE, ClaimRequest, Cursor, FeedCursor, FeedEntry, FeedPage, FeedQuery,
-    MAX_PAGE_ENTRIES, ProvenFeedPage, paths,
+    MAX_PAGE_ENTRIES, ProvenFeedPage, StaleCursorError, paths,
 };
 use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{
@@ -229,9 +229,9 @@ impl Feed {
         let (client, options, cursor) = (&self.client, &self.options, self.next_position);
         let participant_filter = self.participant_filter.as_ref();
         let known_restarts = || client.shared.finality.get_restart_history();
-        let restarts = self.restarts.clone().unwrap_or_else(known_restarts);
+        let restarts = &self.restarts.clone().unwrap_or_else(known_restarts);
         let query = FeedQuery {
-            cursor: Some(FeedCursor::new(cursor, &restarts)),
+            cursor: Some(FeedCursor::new(cursor, restarts)),
             participant: options.participant,
             account: options.account,
             include_rejected: options.include_rejected.then_some(true),
@@ -259,7 +259,8 @@ impl Feed {
             let is_proven = response.body.starts_with(ProvenFeedPage::TAG);
             let page = match is_proven {
                 true => verify_page(client, response.decode_body()?, &response).await?,
-                false => response.parse_json()?,
+                false if verify_proofs => response.parse_json()?,
+                false => parse_unverified_page(&response, restarts)?,
             };
             check_page(options, cursor, participant_filter, &page)
                 .map_err(|reason| response.build_error(reason))?;
@@ -369,6 +370,21 @@ fn matches_filters(options: &FeedOptions, entry: &FeedEntry) -> bool {
         && (entry.outcome.is_settled()
             || options.include_rejected
             || (options.include_holds && entry.outcome.is_shared()))
+}
+
+/// Refuses the page of a server that has missed one of `restarts`, and has read a reversed block.
+fn parse_unverified_page(
+    response: &Response,
+    restarts: &RestartHistory,
+) -> Result<FeedPage, ClientError> {
+    let page: FeedPage = response.parse_json()?;
+    match page.next_cursor.check_chain(restarts) {
+        Err(StaleCursorError::Reversed { .. }) => Err(response.build_error(format!(
+            "next_cursor {} is of a reversed chain",
+            page.next_cursor
+        ))),
+        _ => Ok(page),
+    }
 }
 
 fn check_page(

@@ -389,6 +389,48 @@ async fn survivor_of_a_reversed_chain_proves_no_statement_range_or_expiry() {
     assert_eq!(client.wait_for_batch(key).await, expired);
 }
 
+/// The records come from a current validator, and the page from one that has missed the restart.
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_without_proofs_refuses_a_page_of_a_reversed_chain() {
+    let network = start_version_5_network(1, 60_000);
+    let bank = load_participant(&network, 0);
+    let height = send_mixed_batch(&bank).await.cursor.height;
+    let block = bank.client().get_executed_block(height).await.unwrap();
+    let mut header = block.header;
+    header.timestamp_ms += 1;
+    let encoding = bytes::Bytes::from(sign_restart_at(&network, &header).to_bytes());
+    let url = (network.generated.genesis.validator_set().members()[0].api_url).clone();
+    let handle_request = move |request: Request<Incoming>| {
+        let (url, encoding) = (url.clone(), encoding.clone());
+        async move {
+            match request.uri().path() == api::paths::RESTARTS {
+                true => Ok(Response::new(Full::new(encoding))),
+                false => forward_request(url, request, false).await,
+            }
+        }
+    };
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let mut options = ClientOptions::from_file(&file).unwrap();
+    options.endpoints[0].url = Some(start_proxy(handle_request).await);
+    options.verify_proofs = false;
+    let client = Client::new(network.generated.genesis.clone(), options).unwrap();
+    // It is the `resume_cursor` of that restart.
+    let cursor = FeedCursor::from(Cursor::from_height(height));
+    let mut feed = client.open_feed(FeedOptions {
+        cursor,
+        ..FeedOptions::default()
+    });
+    let started_at = Instant::now();
+    loop {
+        let error = feed.next_page(false).await.unwrap_err();
+        assert_eq!(feed.cursor(), cursor);
+        if error.to_string().contains("is of a reversed chain") {
+            break;
+        }
+        assert!(started_at.elapsed() < TIMEOUT, "{error}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn head_has_other_siblings_in_each_idle_block() {
     let mut network = Network::generate(1, |spec| spec.participant_count = 40);
