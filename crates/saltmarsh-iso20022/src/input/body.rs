@@ -44,7 +44,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
     }
 
     /// Reads the content of `Document`, and returns its `GrpHdr`.
-    pub fn read_document(&mut self, reader: &mut XmlReader<'_>) -> Result<Element> {
+    pub fn read_document<'x>(&mut self, reader: &mut XmlReader<'x>) -> Result<Element<'x>> {
         let (layout, mapping) = (self.parser.layout, self.parser.mapping);
         read_expected_start(reader, layout.body_name)?;
         let header = read_expected_start(reader, "GrpHdr")?;
@@ -62,7 +62,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         }
         check_code(&header, "GrpRtr", &["false", "0"], mapping)?;
         while let Some(start) = reader.read_start()? {
-            match (start.element.name.as_str(), layout.group_children) {
+            match (&*start.element.name, layout.group_children) {
                 ("PmtInf", Some(names)) => self.read_group(reader, start.element, names)?,
                 (name, None) if name == layout.transaction_name => {
                     self.read_transaction(reader, start, &header)?;
@@ -97,10 +97,10 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         self.rows.len() + self.invalid_count
     }
 
-    fn read_group(
+    fn read_group<'x>(
         &mut self,
-        reader: &mut XmlReader<'_>,
-        mut group: Element,
+        reader: &mut XmlReader<'x>,
+        mut group: Element<'x>,
         names: &[&str],
     ) -> Result<()> {
         let (layout, mapping) = (self.parser.layout, self.parser.mapping);
@@ -126,10 +126,10 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         self.check_totals(&group, first_index)
     }
 
-    fn read_transaction(
+    fn read_transaction<'x>(
         &mut self,
-        reader: &mut XmlReader<'_>,
-        start: Start,
+        reader: &mut XmlReader<'x>,
+        start: Start<'x>,
         parent: &Element,
     ) -> Result<()> {
         let number = self.count_transactions() + 1;
@@ -206,7 +206,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
     }
 }
 
-fn read_expected_start(reader: &mut XmlReader<'_>, name: &str) -> Result<Element> {
+fn read_expected_start<'x>(reader: &mut XmlReader<'x>, name: &str) -> Result<Element<'x>> {
     let start = (reader.read_start()?).with_context(|| format!("the message lacks {name}"))?;
     let actual_name = &start.element.name;
     ensure!(

@@ -5,7 +5,6 @@ mod layout;
 mod parties;
 #[cfg(test)]
 mod tests;
-mod tokenizer;
 mod transaction;
 mod xml;
 
@@ -69,8 +68,6 @@ pub fn parse_message(
         decimal_separator: Some(DecimalSeparator::Point),
         ..format
     };
-    // Invalid bytes become U+FFFD, which no run ID, amount or key of a mapping has.
-    let text = UTF_8.decode(contents).0;
     let (header, body, (message_digest, salt)) = thread::scope(|scope| {
         // One salt serves all transfers, because a salt per transfer would hash the message once for each.
         let (sender, receiver) = mpsc::channel::<Option<Reference>>();
@@ -79,8 +76,7 @@ pub fn parse_message(
             let salt = derive_message_salt(first_reference, contents);
             anyhow::Ok((compute_message_digest(&salt, contents), salt.to_string()))
         });
-        let reader = XmlReader::new(scope, &text);
-        let (header, body) = read_message(reader, format, mapping, ledger, report_error, sender)?;
+        let (header, body) = read_message(contents, format, mapping, ledger, report_error, sender)?;
         let digests = hasher.join().unwrap_or_else(|panic| resume_unwind(panic))?;
         anyhow::Ok((header, body, digests))
     })?;
@@ -104,13 +100,16 @@ pub fn parse_message(
 
 /// Fails unless the message has a transaction, so success implies a value in `first_reference_sender`.
 fn read_message<'a, ReportError: FnMut(usize, anyhow::Error)>(
-    mut reader: XmlReader<'_>,
+    contents: &[u8],
     format: AmountFormat<'a>,
     mapping: &'a Mapping,
     ledger: &'a LedgerFacts,
     report_error: ReportError,
     first_reference_sender: Sender<Option<Reference>>,
 ) -> Result<(MessageHeader, BodyParser<'a, ReportError>)> {
+    // Invalid bytes become U+FFFD, which no run ID, amount or key of a mapping has.
+    let text = UTF_8.decode(contents).0;
+    let mut reader = XmlReader::new(&text);
     let read_documents = || {
         let name = (find_document(&mut reader)?)
             .context("the XML has no Document in an ISO 20022 namespace")?;

@@ -12,13 +12,13 @@ use crate::mapping::{Mapping, normalize_agent_id, normalize_iban};
 pub struct Party<'a> {
     /// `Dbtr` or `Cdtr`.
     pub name: &'static str,
-    pub account: Option<&'a Element>,
+    pub account: Option<&'a Element<'a>>,
     /// The agent that keeps `account`.
-    pub own_agent: Option<&'a Element>,
+    pub own_agent: Option<&'a Element<'a>>,
     /// The agent that sends or receives this settlement, if the message names it separately.
-    pub settling_agent: Option<&'a Element>,
+    pub settling_agent: Option<&'a Element<'a>>,
     /// An agent that the message places between the two sides.
-    pub intermediary: Option<&'a Element>,
+    pub intermediary: Option<&'a Element<'a>>,
 }
 
 impl Party<'_> {

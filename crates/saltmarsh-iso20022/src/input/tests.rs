@@ -369,38 +369,6 @@ fn mapping_can_ignore_an_instruction_but_not_a_value_that_is_applied() {
 }
 
 #[test]
-fn message_with_more_tokens_than_the_queue_keeps_its_lines_and_stops_at_an_error() {
-    const COUNT: usize = 5000;
-    let transactions = String::from_iter((1..=COUNT).map(|amount| {
-        format!("<CdtTrfTxInf><IntrBkSttlmAmt Ccy=\"EUR\">{amount}</IntrBkSttlmAmt>{DEBTOR}{CREDITOR}</CdtTrfTxInf>\n")
-    }));
-    let header = format!("<NbOfTxs>{COUNT}</NbOfTxs>");
-    let text = build_document(
-        "pacs.008.001.08",
-        "FIToFICstmrCdtTrf",
-        &header,
-        &transactions,
-    );
-    let rows = parse_with_mapping(&text, MAPPING).unwrap().file.rows;
-    assert_eq!(
-        Vec::from_iter(
-            rows.iter()
-                .map(|row| (row.line_number, row.transfer.amount))
-        ),
-        Vec::from_iter((1..=COUNT).map(|number| (number + 2, number as u64 * 100)))
-    );
-    // The first error leaves the tokenizer blocked, and the hasher without a reference.
-    assert_refusal(
-        &replace_text(&text, "</GrpHdr>", "</GrpHdr><Other/>"),
-        "line 2: FIToFICstmrCdtTrf has Other",
-    );
-    assert_refusal(
-        &replace_text(&text, ">4000<", ">4000</Other><"),
-        "line 4002: the XML is malformed",
-    );
-}
-
-#[test]
 fn refuses_every_truncation() {
     let text = format!("<Envelope>{}</Envelope>", build_initiation());
     assert_eq!(list_payments(&text).len(), 3);

@@ -124,7 +124,7 @@ impl TransactionParser<'_> {
     fn parse_date(&self, element: &Element) -> Result<TimeRange> {
         let name = &element.name;
         let text = match element.children.as_slice() {
-            [choice] if matches!(choice.name.as_str(), "Dt" | "DtTm") => choice.get_text()?,
+            [choice] if matches!(&*choice.name, "Dt" | "DtTm") => choice.get_text()?,
             _ => element.get_text()?,
         };
         let (date, rest) = (text.split_at_checked("2027-01-31".len()))
@@ -141,7 +141,7 @@ impl TransactionParser<'_> {
 }
 
 /// Returns the values of [`ID_COLUMNS`].
-pub fn list_ids(transaction: &Element) -> [&str; ID_COLUMNS.len()] {
+pub fn list_ids<'a>(transaction: &'a Element) -> [&'a str; ID_COLUMNS.len()] {
     ID_COLUMNS.map(|(_, paths)| {
         let mut values = paths.into_iter();
         (values.find_map(|path| transaction.find_text(path).ok()?)).unwrap_or("")
@@ -149,10 +149,10 @@ pub fn list_ids(transaction: &Element) -> [&str; ID_COLUMNS.len()] {
 }
 
 fn find_inherited<'a>(
-    element: &'a Element,
-    parent: &'a Element,
+    element: &'a Element<'a>,
+    parent: &'a Element<'a>,
     path: &str,
-) -> Result<Option<&'a Element>> {
+) -> Result<Option<&'a Element<'a>>> {
     Ok(element.find_element(path)?.or(parent.find_element(path)?))
 }
 

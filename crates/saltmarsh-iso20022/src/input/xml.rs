@@ -1,28 +1,29 @@
 //! Reads XML one subtree at a time, so that memory does not grow with the number of transactions.
 
-use std::thread::Scope;
+use std::borrow::Cow;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quick_xml::XmlVersion;
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesStart, Event};
+use quick_xml::name::ResolveResult;
+use quick_xml::{NsReader, XmlVersion};
 
-use super::tokenizer::{Tokens, spawn_tokenizer};
-
+const MAX_DEPTH: usize = 64;
+const MAX_TAG_BYTES: usize = 4096;
 /// The limit of one header or transaction, with all of its descendants.
-const MAX_SUBTREE_BYTES: usize = 1 << 20;
+const MAX_SUBTREE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
-pub struct Element {
+pub struct Element<'a> {
     /// The local name. Outside the namespace of the message, `{NAMESPACE}` precedes it.
-    pub name: String,
-    pub children: Vec<Element>,
-    text: String,
+    pub name: Cow<'a, str>,
+    pub children: Vec<Self>,
+    text: Cow<'a, str>,
     /// The attribute `Ccy`.
     pub currency: Option<String>,
 }
 
-impl Element {
+impl Element<'_> {
     /// Follows `path`, whose names are separated by slashes. Fails if an element on it is repeated.
     pub fn find_element(&self, path: &str) -> Result<Option<&Self>> {
         let mut element = self;
@@ -60,17 +61,13 @@ impl Element {
 }
 
 /// An element whose content has not been read.
-pub struct Start {
-    pub element: Element,
+pub struct Start<'a> {
+    pub element: Element<'a>,
     pub line_number: usize,
 }
 
 pub struct XmlReader<'a> {
-    tokens: Tokens<'a>,
-    /// The end of the latest token in `text`.
-    offset: usize,
-    /// The namespace of the latest start tag.
-    element_namespace: Box<str>,
+    reader: NsReader<&'a [u8]>,
     text: &'a str,
     depth: usize,
     /// The namespace of the message, once it is known.
@@ -80,14 +77,11 @@ pub struct XmlReader<'a> {
 }
 
 impl<'a> XmlReader<'a> {
-    pub fn new<'scope>(scope: &'scope Scope<'scope, '_>, text: &'a str) -> Self
-    where
-        'a: 'scope,
-    {
+    pub fn new(text: &'a str) -> Self {
+        let mut reader = NsReader::from_str(text);
+        reader.config_mut().expand_empty_elements = true;
         Self {
-            tokens: spawn_tokenizer(scope, text),
-            offset: 0,
-            element_namespace: Box::default(),
+            reader,
             text,
             depth: 0,
             namespace: None,
@@ -105,15 +99,15 @@ impl<'a> XmlReader<'a> {
 
     pub fn get_line_number(&mut self) -> usize {
         let (start, line_number) = self.position;
-        let end = self.offset.clamp(start, self.text.len());
+        let end = (self.reader.buffer_position() as usize).clamp(start, self.text.len());
         let line_breaks = memchr::memchr_iter(b'\n', &self.text.as_bytes()[start..end]);
         self.position = (end, line_number + line_breaks.count());
         self.position.1
     }
 
     /// Returns the next child of the current element, or `None` at the end of that element or the text.
-    pub fn read_start(&mut self) -> Result<Option<Start>> {
-        let mut text = String::new();
+    pub fn read_start(&mut self) -> Result<Option<Start<'a>>> {
+        let mut text = Cow::default();
         let element = self.read_child(&mut text)?;
         ensure!(
             text.trim().is_empty(),
@@ -126,17 +120,17 @@ impl<'a> XmlReader<'a> {
     }
 
     /// Reads the content of `element`, whose start was the last event.
-    pub fn read_subtree(&mut self, mut element: Element) -> Result<Element> {
-        let end_offset = self.offset + MAX_SUBTREE_BYTES;
+    pub fn read_subtree(&mut self, mut element: Element<'a>) -> Result<Element<'a>> {
+        let end_offset = self.reader.buffer_position() + MAX_SUBTREE_BYTES;
         self.read_content(&mut element, end_offset)?;
         Ok(element)
     }
 
-    fn read_content(&mut self, element: &mut Element, end_offset: usize) -> Result<()> {
+    fn read_content(&mut self, element: &mut Element<'a>, end_offset: u64) -> Result<()> {
         loop {
             let child = self.read_child(&mut element.text)?;
             ensure!(
-                self.offset <= end_offset,
+                self.reader.buffer_position() <= end_offset,
                 "a header or transaction exceeds the limit of {MAX_SUBTREE_BYTES} bytes in {}",
                 element.name
             );
@@ -149,14 +143,12 @@ impl<'a> XmlReader<'a> {
     }
 
     /// Appends the character data before the next start or end tag to `text`.
-    fn read_child(&mut self, text: &mut String) -> Result<Option<Element>> {
+    fn read_child(&mut self, text: &mut Cow<'a, str>) -> Result<Option<Element<'a>>> {
         loop {
-            let token = self.tokens.next().context("the XML has no further token")?;
-            self.offset = token.end_offset;
-            if let Some(namespace) = token.changed_namespace {
-                self.element_namespace = namespace;
-            }
-            match token.event? {
+            // Indentation then causes no event. `Element::get_text` would trim it anyway.
+            self.reader.config_mut().trim_text_start = text.is_empty();
+            let event = self.reader.read_event();
+            match event.map_err(|error| anyhow!("the XML is malformed: {error}"))? {
                 Event::Start(start) | Event::Empty(start) => {
                     return self.start_element(&start).map(Some);
                 }
@@ -164,16 +156,17 @@ impl<'a> XmlReader<'a> {
                     self.depth -= 1;
                     return Ok(None);
                 }
-                Event::Text(content) => text.push_str(&content.xml10_content()),
-                Event::CData(content) => text.push_str(&content.xml10_content()),
-                Event::GeneralRef(reference) => {
-                    match reference.resolve_char_ref()? {
-                        Some(character) => text.push(character),
-                        None => text.push_str(resolve_xml_entity(&reference).context(
-                            "the XML has an unknown entity; write an ampersand as &amp;",
-                        )?),
+                Event::Text(content) => *text += content.xml10_content(),
+                Event::CData(content) => *text += content.xml10_content(),
+                Event::GeneralRef(reference) => match reference.resolve_char_ref()? {
+                    Some(character) => text.to_mut().push(character),
+                    None => {
+                        text.to_mut()
+                            .push_str(resolve_xml_entity(&reference).context(
+                                "the XML has an unknown entity; write an ampersand as &amp;",
+                            )?)
                     }
-                }
+                },
                 Event::DocType(_) => bail!("a message must not have a DTD (DOCTYPE)"),
                 Event::Comment(_) | Event::Decl(_) | Event::PI(_) => {}
                 Event::Eof if self.depth == 0 => return Ok(None),
@@ -182,12 +175,25 @@ impl<'a> XmlReader<'a> {
         }
     }
 
-    fn start_element(&mut self, start: &BytesStart<'_>) -> Result<Element> {
+    fn start_element(&mut self, start: &BytesStart<'_>) -> Result<Element<'a>> {
         self.depth += 1;
-        let (namespace, local_name) = (&self.element_namespace, start.local_name().into_inner());
-        let name = match !namespace.is_empty() && self.namespace.as_deref() == Some(namespace) {
-            true => local_name.to_owned(),
-            false => format!("{{{namespace}}}{local_name}"),
+        ensure!(
+            self.depth <= MAX_DEPTH,
+            "the nesting exceeds the limit of {MAX_DEPTH} elements"
+        );
+        ensure!(
+            start.len() <= MAX_TAG_BYTES,
+            "a tag exceeds the limit of {MAX_TAG_BYTES} bytes"
+        );
+        let (namespace, local_name) = self.reader.resolver().resolve_element(start.name());
+        let local_name = local_name.into_inner();
+        let name = match namespace {
+            ResolveResult::Bound(namespace) if self.namespace.as_deref() == Some(namespace.0) => {
+                self.borrow_from_text(local_name)
+            }
+            ResolveResult::Bound(namespace) => format!("{{{}}}{local_name}", namespace.0).into(),
+            ResolveResult::Unbound => format!("{{}}{local_name}").into(),
+            ResolveResult::Unknown(prefix) => bail!("the prefix {prefix:?} has no namespace"),
         };
         let mut currency = None;
         for attribute in start.attributes() {
@@ -201,5 +207,12 @@ impl<'a> XmlReader<'a> {
             currency,
             ..Element::default()
         })
+    }
+
+    /// `quick-xml` returns a name with the lifetime of its event, although it is a slice of `text`.
+    fn borrow_from_text(&self, name: &str) -> Cow<'a, str> {
+        let offset = name.as_ptr().addr().wrapping_sub(self.text.as_ptr().addr());
+        let slice = (self.text.get(offset..)).and_then(|rest| rest.get(..name.len()));
+        slice.map_or_else(|| name.to_owned().into(), Cow::Borrowed)
     }
 }
