@@ -48,3 +48,36 @@ The other accepted versions were not tested.
 The aim was twice the time of the CSV file, and that message misses it. Its profile is flat: a third is the tokenizer, a sixth allocation, and 5% the digest.
 Skipping addresses and remittance information without building their trees gave 4.4 to 4.9 s of CPU time for `--check`, against 4.8 to 5.3 s. That change was dropped.
 A `sepaxml` file of 33 MB took 3.2 s to pay, and the same payments as CSV 1.8 s, in one run.
+
+## Parsing faster
+
+The message repeats the transaction of Fedwire's first sample 100,000 times, with random accounts, amounts and UETRs. These are release builds, on 32 cores with a load average of 80 to 220.
+Each row adds one change. Cachegrind counted the instructions for 5,000 transactions, including SHA-256 without the processor's extension. The times are those of `parse_message`, in three alternating runs.
+
+| Change | Instructions, millions | CPU time, s |
+|---|---|---|
+| None | 2,996 | 3.5 to 4.9 |
+| Names and values borrow from the text | 2,938 | 3.7 to 4.5 |
+| The tokenizer skips indentation | 2,805 | 3.3 to 4.8 |
+| `memchr` counts the lines | 2,746 | 3.3 to 3.5 |
+| The permitted elements are slices, not strings that each check splits | 2,599 | 3.1 to 3.4 |
+| A second thread computes the salt and the digest, which are 11% of the profile | 2,604 | 3.0 to 3.5 |
+
+Allocation was the wrong first guess: with jemalloc, borrowing saves only 2% of the instructions.
+
+Commit f59b8158 also ran the tokenizer on its own thread, without borrowing. It needed 2,874 million instructions, and 4.0 to 4.4 s of CPU time.
+Parsing took 2.3 to 2.7 s instead of 2.9 to 3.0 s in one series, but 2.8 to 4.2 s instead of 2.5 to 3.3 s in another. The next change to the parser removed it.
+
+Paying, with four local validators and the default block interval, six runs each:
+
+| Input | Wall time, s | CPU time, s |
+|---|---|---|
+| CSV | 1.7 to 3.2 | 1.2 to 1.7 |
+| The message, before | 5.6 to 11.6 | 4.5 to 6.0 |
+| The message, after | 5.3 to 12.3 | 3.9 to 4.9 |
+
+**The message still misses the aim.** It took 2.1 to 3.9 times as long as the CSV run before it. No idle machine was measured.
+The tokenizer is now about 40% of the profile. A larger gain needs transactions that are parsed in parallel, from offsets that are guessed and then confirmed. That was not built.
+
+Both parsers read 10,000 randomly edited messages, of which 1,963 were accepted. Their results and errors were equal, except for one file that both refused.
+It had an element with an empty name, which used to match an empty list of permitted elements.

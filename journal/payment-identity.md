@@ -98,7 +98,24 @@ These runs have both changes, at a load average of 25 to 67:
 | UUIDs | 18.4 to 23.3 s, 23.7 to 25.8 s, 476 to 518 MiB | 14.1 to 19.1 s, 16.8 to 18.2 s, 300 to 329 MiB |
 | UUIDs, `--check` | 11.0 to 14.0 s, 11.0 to 12.9 s, 247 to 248 MiB | 4.2 to 5.0 s, 4.1 to 4.5 s, 268 to 269 MiB |
 
-**`--check` with UUIDs still needs 21 MiB more than release 0.4.0.** The run of 18.5 s had a load average of 42, against 32 for the preceding one of release 0.4.0.
+`--check` with UUIDs then needed 21 MiB more than release 0.4.0. The run of 18.5 s had a load average of 42, against 32 for the preceding one of release 0.4.0.
+
+After the program had changed to jemalloc, that check needed 365 to 373 MiB. Sampling the resident memory showed two peaks: the duplicate check, and the growth of the parser's table of references.
+
+| Change | `--check` with UUIDs |
+|---|---|
+| The duplicate check borrows each row's transfer, instead of copying it with all options. | 298 to 302 MiB |
+| It also borrows the reference, and no row states are stored until a row has an attempt. By their sizes, those save 8 and 53 MiB. | Not measured alone. The parser's peak was 265 MiB. |
+| The table of references is sized by the number of lines, and has 32-bit line numbers. | 233 to 234 MiB |
+
+With all of them, at a load average of 150 to 190:
+
+| A million rows | Release 0.4.0 | Runs |
+|---|---|---|
+| No references | 13.8 to 16.2 s, 15.0 to 17.7 s of CPU, 378 to 404 MiB | 14.3 to 16.3 s, 14.4 to 15.4 s, 364 to 383 MiB |
+| No references, `--check` | 6.9 to 10.5 s, 5.0 to 6.2 s, 320 MiB | 2.9 to 4.1 s, 2.0 to 2.8 s, 229 to 232 MiB |
+| UUIDs | 24.0 to 36.6 s, 24.5 to 26.4 s, 464 to 472 MiB | 15.0 to 17.2 s, 15.9 to 17.3 s, 352 to 363 MiB |
+| UUIDs, `--check` | 13.7 to 26.7 s, 12.5 to 14.5 s, 251 to 252 MiB | 4.6 to 6.1 s, 3.5 to 4.0 s, 233 to 234 MiB |
 
 With ten million payments in the record, all inside the duplicate window, the first version paid 100 rows in 0.36 to 0.51 s over eight runs, at a load average of 41 to 48.
 Release 0.4.0 took 8.0 to 10.5 s without references, and 0.11 to 0.22 s with UUIDs, for which it searched no payments.
