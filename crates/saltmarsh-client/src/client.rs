@@ -47,10 +47,10 @@ pub(crate) struct SharedState {
     /// When [`Client::update_restart_history`] last received the records, also by
     /// [`Client::get_newest_time_ms`]. It is held meanwhile.
     pub restarts_checked_at: tokio::sync::Mutex<Option<(Instant, u64)>>,
-    /// By record number, the lowest `timestamp_ms` of a certificate that descends from the restart block.
-    /// The blocks that the record reverses have lower ones.
     /// When [`Client::probe_restart_history`] last ended. It is held meanwhile.
     pub restarts_probed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// By record number, the lowest `timestamp_ms` of a certificate that descends from the restart block.
+    /// The blocks that the record reverses have lower ones.
     pub restart_links: Mutex<BTreeMap<u64, u64>>,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.

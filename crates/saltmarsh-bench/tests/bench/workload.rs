@@ -103,6 +103,18 @@ fn errors_name_the_invalid_field() {
 }
 
 #[test]
+fn resolving_holds_requires_one_feed_consumer_per_participant() {
+    for assignment in ["network.participants=120", "traffic.feed_consumers=120"] {
+        let error = load_workload("held_payments", &[assignment]).unwrap_err();
+        let message = format!("{error:#}");
+        assert!(
+            message.contains("to equal network.participants"),
+            "{message}"
+        );
+    }
+}
+
+#[test]
 fn selectors_depend_only_on_the_seed() {
     let list_validators = |selector: &str, seed: &str| {
         load_workload("outage", &[&format!("fault.0.validators={selector}"), seed])
