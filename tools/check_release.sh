@@ -16,7 +16,7 @@ trap '[[ -z $devnet_process_id ]] || kill "$devnet_process_id"; wait; rm -rf "$w
 unset SALTMARSH_CONFIG
 
 for manifest in Cargo.toml python/Cargo.toml; do
-    cargo deny --locked --manifest-path "$repository/$manifest" check --config "$repository/deny.toml"
+    (cd "$repository" && cargo deny --locked --manifest-path "$manifest" check)
 done
 (cd "$release_directory" && sha256sum --check SHA256SUMS)
 cd "$work_directory"
