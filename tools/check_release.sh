@@ -9,7 +9,6 @@ set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
 release_directory=$(realpath "${1:-$repository/dist}")
-target_directory=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 work_directory=$(mktemp -d)
 devnet_process_id=
 trap '[[ -z $devnet_process_id ]] || kill "$devnet_process_id"; wait; rm -rf "$work_directory"' EXIT
@@ -22,7 +21,7 @@ done
 cd "$work_directory"
 mkdir archive
 tar --extract --file "$release_directory"/*.tar.gz --directory archive --strip-components 1
-cargo install --locked --git "file://$repository" --root cargo --target-dir "$target_directory" saltmarsh
+cargo install --locked --git "file://$repository" --root cargo saltmarsh
 python3 -m venv environment
 environment/bin/pip install --quiet --no-index "$release_directory"/*.whl
 
