@@ -177,4 +177,5 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Known failures of other BFT engines](known-failures.md): 54 defects, mapped to tests
 - [Failure reports from users of other systems](user-failure-reports.md): 13 reports, mapped to tests
 - [The faults of release 0.2.0](faults-of-0.2.0.md): regression tests, seen to fail
+- [Release checks of 0.5.0](release-checks-0.5.0.md): reproductions, upgrades, campaigns, fuzzers and installation
 - [The duration of the tests](test-binaries.md): fewer binaries, and two phases in CI
