@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Verify a Saltmarsh proof or evidence file offline, with the standard library only.
 
-This program shares no code with the validators. It follows docs/reference/proof-format.md, whose section
-numbers it cites, the Falcon specification 1.2 and FIPS 204. It reads no clock and opens no socket.
+This program shares no code with the validators. It follows docs/reference/proof-format.md, whose
+section numbers it cites, the Falcon specification 1.2 and FIPS 204. It reads no clock and opens no
+socket.
 
 Exit status: 0 verified; 1 not verified; 2 wrong usage; 3 verified, but a requirement failed.
 """
@@ -1773,7 +1774,7 @@ def normalize_number(text: str) -> str:
 
 
 def parse_reference(text: str) -> uuid.UUID:
-    """Return the UUID that `text` spells, or the one derived from it (docs/participants/payment-files.md)."""
+    """Return the UUID that `text` spells or derives (docs/participants/payment-files.md)."""
     parts = (normalize_number(part.strip()) for part in text.split("\x1f"))
     text = "\x1f".join(parts)
     hyphenated = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
