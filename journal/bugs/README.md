@@ -155,6 +155,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [`verify_proof.py` exited with 0 for a rejected transfer](python-verifier-accepts-rejection.md)
 - [`verify_proof.py` ignored all but the last `--pin`](python-verifier-ignores-repeated-option.md)
 - [A timeout that was raised during an outage outlasted it](raised-timeout-after-outage.md)
+- [The read budget prolonged a stall of four validators at the peak](read-budget-prolongs-a-stall.md)
 - [A temporary read error hid blocks permanently](read-error-is-permanent.md)
 - [A chained backup dropped intact blocks after read errors](read-errors-drop-previous-backup.md)
 - [The payment record reported reversed payments as settled](record-reports-reversed-payments.md)
