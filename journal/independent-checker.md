@@ -59,3 +59,15 @@ It now needs f + 1 validators. A proof cannot replace them, because no receipt c
 code or a digest. That file then excused every later exit of its validator. Both cases now require code 76 and matching digests on all
 four validators. A fork by rolled-back WALs, which the script no longer causes, is tested by
 `intact_validator_stops_with_evidence_when_it_meets_a_forked_chain`.
+
+## The peak load
+
+`tools/check_peak_faults.sh` adds singly signed transfers, a follower, API sessions, partitions, and two banks that use the `saltmarsh` program.
+One run of the dev profile on 32 cores, with its data in memory, executed 24,846 singly signed transfers per second for 75 s, and every promise held.
+At load averages of 100 to 200, it reached 5,000 to 11,000.
+
+- The banks' payments are identified by their amounts, so the check does not rely on the product's derived references.
+- The first recorder queued its signatures without a bound. On a busy machine it sent expired batches, so it now skips what it cannot sign in time.
+- The first script repeated the payments while the follower still backfilled. The outbox correctly refused them, so the script now waits.
+- The checker took `height_not_reached` for a wrong answer to a submission. It is right if the batch is in a block that the server has not published yet.
+- Variants with other faults found [a follower's decreasing height](bugs/follower-serves-a-lower-height.md) and [a stall](bugs/read-budget-prolongs-a-stall.md). The fixed sequence alone missed the first.
