@@ -16,6 +16,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from trace_cpu import read_start_time
+
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
 SAMPLE_INTERVAL_S = 2
 MAX_GROWTH_FACTOR = 1.25
@@ -26,7 +28,7 @@ MAX_RSS_BYTES = 2_000_000_000
 class Sample:
     """The largest figures of any validator."""
 
-    time_s: float
+    unix_time_s: float
     rss_bytes: int
     disk_bytes: int
 
@@ -53,17 +55,13 @@ def measure_disk_bytes(data_directory: Path) -> int:
 
 
 def sample_run(process: subprocess.Popen[bytes], output_directory: Path) -> list[Sample]:
-    """Samples the validators from the start of the load until `process` exits."""
+    """Samples the validators until `process` exits."""
     samples: list[Sample] = []
-    start_s = None
     while process.poll() is None:
         time.sleep(SAMPLE_INTERVAL_S)
-        if any(output_directory.glob("history-load-*")):
-            start_s = start_s or time.monotonic()
-            directories = output_directory.glob("data-*/validators/*/data")
-            disk_bytes = max(map(measure_disk_bytes, directories), default=0)
-            rss_bytes = measure_rss_bytes(output_directory)
-            samples.append(Sample(time.monotonic() - start_s, rss_bytes, disk_bytes))
+        directories = output_directory.glob("data-*/validators/*/data")
+        disk_bytes = max(map(measure_disk_bytes, directories), default=0)
+        samples.append(Sample(time.time(), measure_rss_bytes(output_directory), disk_bytes))
     return samples
 
 
@@ -89,11 +87,15 @@ def main() -> int:
         return process.returncode
     timeline = json.loads((output_directory / "report.json").read_text())["timeline"]
     third_s = len(timeline) // 3
+    # The load starts minutes after the validators, because its batches are signed in advance.
+    started_at = read_start_time(output_directory)
     rss_mb: list[float] = []
     disk_mb: list[float] = []
     latencies_ms: list[float] = []
     for start_s in (0, third_s, 2 * third_s):
-        third = [sample for sample in samples if start_s <= sample.time_s < start_s + third_s]
+        third = [
+            sample for sample in samples if 0 <= sample.unix_time_s - started_at - start_s < third_s
+        ]
         rss_mb.append(max((sample.rss_bytes for sample in third), default=0) / 1e6)
         disk_mb.append(max((sample.disk_bytes for sample in third), default=0) / 1e6)
         entries = timeline[start_s : start_s + third_s]

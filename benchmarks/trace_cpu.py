@@ -69,7 +69,7 @@ class Sampler:
 
 
 def read_start_time(output_directory: Path) -> float:
-    path = next(output_directory.glob("history-load-*"))
+    path = next(output_directory.glob("history-host-*"))
     history = subprocess.run(["zstdcat", path], capture_output=True, check=True).stdout
     return float(json.loads(history.split(b"\n", 1)[0])["start"]["start_unix_ms"]) / 1000
 
