@@ -155,6 +155,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Latency at the peak](peak-latency.md): the tail at 25,000 single transfers per second
 - [The latency of the hold flow](hold-flow.md): from a hold to both banks' proofs
 - [Where the time goes](where-the-time-goes.md): each stage, on real machines
+- [The remaining targets on one machine](one-machine-runs.md): full peaks, overload and the soak test
 - [Runs on real machines for release 0.3.0](wan-runs.md): 151 validators in four regions
 - [What the fixes after release 0.3.0 cost on the main path](cost-of-fixes.md): a comparison of two commits
 - [Checking release 0.5.0 for regressions](regression-check.md): a comparison with release 0.4.0

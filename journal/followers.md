@@ -67,6 +67,36 @@ Three runs of cb882c69 on an otherwise idle machine with 32 cores. The lag count
   A follower now prefers the nearest source. That change is not measured.
 - On loopback of a shared machine, a subscription alone regained 2 s per second, and needed about 7 s after 8 s down. Catch-up from three sources needed 6.8 s there, because the processors were the limit.
 
+## Whether followers delay votes
+
+In one run of `R4`, latency rose to 6 s while a follower caught up. A source shares its link, its disk and its cores with its followers' threads,
+so each run below also recorded the machine's disk and CPU figures. The product did not change, because no run showed a fault in it.
+
+`run_target.py R4` has 70 s at the peak, and its first follower is down from 15 to 45 s. The machine had 32 cores and **one disk**, to which 13 validators write 530 MB/s.
+A write usually takes less than 1 ms. The commits are 36acc10f, 70d12b9f and c4335645, with [these commands](one-machine-runs.md). Every history check passed.
+
+| Followers' data | Change | p99 | Failed terms | Refusals | Catch-up, s | Lag of the other follower, maximum | Time per disk write |
+|---|---|---|---|---|---|---|---|
+| That disk | Void: 12% steal time | 21,717 | 1 | 379,248 | never | 23,789 | up to 19 |
+| That disk | | 581 | 0 | 0 | 13.1 | 742 | up to 7 |
+| That disk | | 463 | 0 | 0 | 14.9 | 472 | 1 |
+| That disk | Seven sources | **8,309** | 2 | 113,568 | 30.2 | 2,098 | 3 from 40 s, then up to 18 |
+| `tmpfs` | | **6,582** | 1 | 58,287 | 26.6 | 970 | 2 from 40 s, then up to 13 |
+| `tmpfs` | Seven sources, including the leader; both were down | 356 | 0 | 0 | 13.7; never | | 0 |
+| `tmpfs` | Both were down; `tcp_wmem` of 32 MiB | 427 | 0 | 0 | 13.2; 13.6 | | 0 |
+| No followers | `S2` | 361 | 0 | 0 | | | 0 |
+| No followers | `S2` | 562 | 0 | 0 | | | 1 to 2 from 48 s |
+
+- **The disk is the probable cause.** In both slow runs, writes and the median validator's finality slowed 5 s before the follower returned. The second time, no follower used that disk.
+  Once the disk kept up, a catch-up from the leader did not change the p99. This is no proof: the disk also slowed in a run without followers, but that network kept up.
+- **The link is bounded.** On 100 Mbit/s links at 2,500 singles/s, with all data on `tmpfs`, each of the 13 validators served its own follower after 37 s down.
+  The worst p99 per 2 s rose from 440 to about 500, and was 620 at their start. No term failed. With two followers on each of seven validators, it rose from 480 to between 470 and 760,
+  and to 1,168 while other programs wrote up to 1.7 GB/s. Those two runs were on a saturated shared machine.
+- **One distant source** is limited by the kernel's send buffer, as guessed. With `net.ipv4.tcp_wmem = 4096 16384 33554432`, one source at 100 ms sufficed.
+  A process cannot raise that limit for itself, so the manual names the setting. Several connections per source would avoid it, and were not built.
+- The history check that failed with cb882c69 did not fail again, so its violation remains unknown.
+- A control with a second writer on the disk and no followers was void, because it started that writer before the load.
+
 ## Failures and wrong guesses
 
 - At first, a follower served again as soon as any source reconnected within the timeout. The test of a fork showed it answering from the old chain while its source had the other one. Losing all sources now ends the permission.
