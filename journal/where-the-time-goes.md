@@ -212,3 +212,37 @@ Nearly, and no. One run each, valid and with a passing history check, on new mac
 The question: every run above was one shortened run. Do the figures hold for the workloads' whole peaks and in three runs with new leader schedules?
 What do 151 validators do under the workloads that this release has never run on real machines: bulk, reads at the peak, attacks, an interval of 50 ms, and 601 validators?
 One machine can run none of them at that size. A workload that misses its target in its first run is not repeated.
+
+Ordinary seconds meet every peak target. A few slow seconds make S2, S3 and S6 miss in their worst run.
+Every run is valid and passed its history check. Each had new validator keys. Runs with 2,000 participants used seed 22, so that one assignment balanced the 16 generators.
+The worst machine of a run had 19 to 54% steal time. S2's second run missed, and the third was run anyway, to have three.
+
+| Workload | Peak, s | p50 | p99 | Maximum | Goodput/s | Refusals | Failed terms | Longest gap | Most sent, Mbit/s | Worst steal |
+|---|---|---|---|---|---|---|---|---|---|---|
+| S1 | 70 | 310 | 445 | 820 | 9,968 | 0 | 0 | 401 | 153 | 30% |
+| S1 | 70 | 323 | 483 | 2,346 | 9,966 | 0 | 0 | 404 | 146 | 43% |
+| S1 | 70 | 331 | 489 | 1,728 | 9,961 | 0 | 0 | 414 | 143 | 20% |
+| S2 | 70 | 363 | 516 | 1,000 | 24,893 | 0 | 0 | 286 | 379 | 24% |
+| S2 | 70 | 397 | 1,065 | 2,656 | 24,861 | 0 | 0 | 283 | 362 | 41% |
+| S2 | 70 | 337 | 2,887 | 6,273 | 24,890 | 12,166 | 1 | 274 | 366 | 39% |
+| S3 | 70 | 392 | 587 | 1,442 | 99,372 | 0 | 0 | 352 | 415 | 41% |
+| S3 | 70 | 349 | 521 | 1,327 | 99,548 | 0 | 0 | 281 | 423 | 51% |
+| S3 | 70 | 334 | 775 | 2,098 | 99,543 | 6 | 0 | 233 | 415 | 41% |
+| S4 | 30 | 374 | 633 | 1,120 | 494,983 | 2 | 0 | 204 | 421 | 54% |
+| S6 | 70 | 434 | 904 | 1,935 | 24,883 | 2,386 | 1 | 763 | 359 | 27% |
+| S6 | 70 | 393 | 658 | 1,669 | 24,886 | 2,203 | 1 | 464 | 380 | 19% |
+| S6 | 70 | 454 | 2,860 | 4,550 | 24,865 | 13,813 | 1 | 740 | 355 | 41% |
+| S8 at 50 ms | 60 | 279 | 379 | 494 | 10,115 | 0 | 0 | 167 | 54 | 40% |
+| S9, four validators per machine | 40 | 671 | 1,291 | 2,232 | 10,121 | 3 | 0 | 448 | 49 | 47% |
+| O5 | 70 | 434 | 709 | 1,704 | 9,871 | 4 | 1 | 818 | 16 | 22% |
+| R2 | 30 | 380 | 656 | 1,649 | 24,717 | 0 | 0 | 237 | 284 | 54% |
+
+- **S2's misses are 7 and 10 slow seconds,** in which batches waited for a proposal while finality hardly slowed. In the second run, the leader's machine had 19% steal time.
+  In the third, the leader took only 15,000 to 21,000 transfers per second, and lost its term for censorship. Its machine had 25% steal time in a later run.
+  The leader's batch thread is the busiest at 35% of a core, and is the suspect. It was not profiled during such seconds.
+- **S3's miss** is similar, but hardly affected the smallest participants (485). One validator was up to 9 s behind; whether it was a large participant's ingress was not checked.
+- **S6 did not collapse on these machines,** although the product's rules had not changed since the previous runs. No machine had over 41% steal time. The rejoins took 15.6, 13.0 and 19.6 s.
+  The third run's slow seconds came 5 to 13 s after the validators' return, while they caught up.
+- **R2:** the feeds' p99 was 684. Acknowledgements were 27% slower than in S2's best run, and faster than in its other two.
+- **O5:** faulty validators led for only 14% of the run, and the silent and slow ones never did. It therefore says little about faulty leaders.
+- **The earlier peaks of 25 s overstated the p99,** because the tenfold step and one handover were a larger share of them.
