@@ -76,7 +76,8 @@ Paying, with four local validators and the default block interval, six runs each
 | The message, before | 5.6 to 11.6 | 4.5 to 6.0 |
 | The message, after | 5.3 to 12.3 | 3.9 to 4.9 |
 
-**The message still misses the aim.** It took 2.1 to 3.9 times as long as the CSV run before it. No idle machine was measured.
+**The message still misses the aim.** It took 2.1 to 3.9 times as long as the CSV run before it.
+On an idle machine, it took 4.7, 4.9 and 4.1 s with 11e3b3d6, and the CSV file 1.7, 1.7 and 2.4 s.
 The tokenizer is now about 40% of the profile. A larger gain needs transactions that are parsed in parallel, from offsets that are guessed and then confirmed. That was not built.
 
 Both parsers read 10,000 randomly edited messages, of which 1,963 were accepted. Their results and errors were equal, except for one file that both refused.

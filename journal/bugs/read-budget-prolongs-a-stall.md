@@ -16,7 +16,8 @@ The default capacity keeps its rate, because the bound on floods was measured wi
 
 **Open.**
 
-- A small network that fills its blocks at the default capacity was not tested.
+- The default capacity has the same symptom. One run of the reproduction with ef7a64a3, default parameters and 9,000 singles/s resumed after up to 12.7 s, which fails the check of P5.
+  Finality always resumed, and the other verdicts held. That run was not traced. Dropping the subtraction would let faulty peers of a small network fill narrow links, and was not measured.
 - The rate follows a change of the parameters only at the next start.
 - No test reproduces the stall. A repeated vote could omit its shard, which would remove the cause.
 - After that run, 330,000 batches had expired. Their statuses came at only about 1,100 per second.
