@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and the wrong guesses.
-An entry describes the code of its time. The [manual](../README.md#documentation) describes the present.
+An entry describes the code of its time. The [manual](../docs/README.md) describes the present.
 
 [Bug records](bugs/README.md) have their own list.
 

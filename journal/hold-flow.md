@@ -36,7 +36,7 @@ A quiet machine with 32 cores ran both versions alternately, for 3 s at 500/s an
 | Streamed | 651 / 1,398 | 302 / 593 | 11 / 388 | 322 / 800 | 9 / 323 |
 | Streamed; void, 16% steal time | 6,792 / 12,927 | 1,736 / 5,543 | 222 / 3,358 | 1,699 / 7,467 | 1,124 / 7,221 |
 
-**The target is missed** by 200 to 270 ms. In the last run, 12,003 holds ended without a known acceptance or rejection; their deadline was 5 s.
+**Those runs missed the target** by 200 to 270 ms. In the last run, 12,003 holds ended without a known acceptance or rejection; their deadline was 5 s.
 
 The streams remove the feeds from the median. The tail that remains was not traced. These are the suspects:
 
@@ -73,3 +73,14 @@ So the cache gains about 1%, which is less than the variation between runs. A ce
 With a digest as the key, hashing took back about half of the gain. The client therefore keeps copies of its last four finalizations and compares them. All checks for reversals are outside the cache.
 
 **The rest** of the profile is flat. The kernel has a third of the samples, and HTTP/2, Tokio and memory allocation about a tenth each. New TLS connections have 6%.
+
+## With both changes
+
+A quiet machine ran release builds of f59b8158 and 12d22a6f alternately, for 20 s at 5,000/s with 2,000 banks. Every run is valid and passed the history check.
+
+| Commit | Whole flow, p99 | Generators' CPU time per payment, µs | Their delay, p99 |
+|---|---|---|---|
+| f59b8158 | 1,758; 1,407; 1,320 | 2,980; 2,925; 2,915 | 41; 32; 32 |
+| 12d22a6f | 1,133; 876; 918 | 1,952; 1,965; 1,901 | 7; 6; 5 |
+
+**The target is met** in these runs. The later commit also has the consensus lane's higher read rate, which was not measured by itself.

@@ -94,3 +94,10 @@ These passed from clean clones of e677c91d:
 - It passed `--config` to `cargo deny check`, which cargo-deny 0.22 refuses. It now runs in the repository, where cargo-deny finds the file.
 - It gave `cargo install --git` the repository's target directory. If that held a build of an older commit, Cargo reused the old output of
   `saltmarsh-api`'s build script, and the build failed. It now uses Cargo's default. The same can happen to anyone who sets `CARGO_TARGET_DIR`.
+
+## The peak check, and two cores
+
+`tools/check_peak_faults.sh 2` passed on 12d22a6f, after the last change of the product, with its data on a disk. It executed 24,881 singles per second for 73 s, and all eleven verdicts held.
+The longest gap in finality was 3.1 s, during a partition without a quorum. Earlier runs found [a stall](bugs/read-budget-prolongs-a-stall.md), and a follower whose height decreased after the loss of its disk.
+
+The test binaries passed on two cores each, at commits up to ef7a64a3. Those of the command line and the simulator were split among several pairs of cores.
