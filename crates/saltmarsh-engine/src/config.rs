@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use saltmarsh_crypto::{PublicKey, SecretKey};
 use saltmarsh_ledger::MempoolLimits;
-use saltmarsh_storage::{BlockStoreConfig, WalConfig};
-use saltmarsh_types::{Digest, Genesis, RestartHistory, ValidatorId};
+use saltmarsh_storage::{BlockStoreConfig, RestartConfig, WalConfig};
+use saltmarsh_types::{Digest, Genesis, ValidatorId};
 
 use crate::ArchiverConfig;
 use crate::sync::SyncConfig;
@@ -18,8 +18,8 @@ pub type VotingKeyLookup = Arc<dyn Fn(&PublicKey) -> Option<SecretKey> + Send + 
 #[derive(Clone)]
 pub struct ChainConfig {
     pub genesis: Arc<Genesis>,
-    /// Verified restart records. The data directory may have more.
-    pub restart_history: RestartHistory,
+    /// The restart records that are stored with the keys. The data directory may have more.
+    pub restarts: RestartConfig,
     pub block_store: BlockStoreConfig,
     pub mempool: MempoolLimits,
 }
@@ -32,7 +32,7 @@ pub struct EngineConfig {
     pub wal_owner: Digest,
     pub find_voting_key: VotingKeyLookup,
     /// The restart records that are stored with the keys. The data directory may have more.
-    pub restart_history: RestartHistory,
+    pub restarts: RestartConfig,
     pub wal: WalConfig,
     pub block_store: BlockStoreConfig,
     pub mempool: MempoolLimits,
@@ -53,7 +53,7 @@ impl EngineConfig {
             own_id,
             wal_owner,
             find_voting_key,
-            restart_history: RestartHistory::default(),
+            restarts: RestartConfig::default(),
             wal: WalConfig::default(),
             block_store: BlockStoreConfig::default(),
             mempool: MempoolLimits::default(),
@@ -65,7 +65,7 @@ impl EngineConfig {
     pub fn to_chain_config(&self) -> ChainConfig {
         ChainConfig {
             genesis: self.genesis.clone(),
-            restart_history: self.restart_history.clone(),
+            restarts: self.restarts.clone(),
             block_store: self.block_store,
             mempool: self.mempool,
         }

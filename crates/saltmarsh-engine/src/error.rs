@@ -1,7 +1,7 @@
 //! Errors that stop a validator.
 
 use saltmarsh_ledger::InvalidBlock;
-use saltmarsh_storage::StorageError;
+use saltmarsh_storage::{RestartConfig, StorageError};
 use saltmarsh_types::{
     DecodeError, Digest, Epoch, Height, RestartHistory, UnsupportedProtocol, ValidatorSet, View,
 };
@@ -14,6 +14,12 @@ pub struct LaterIncarnation {
     pub history: RestartHistory,
     /// The validator set that signed them. Later sets that this validator knows may be reversed.
     pub signers: ValidatorSet,
+}
+
+impl LaterIncarnation {
+    pub fn to_config(&self) -> RestartConfig {
+        RestartConfig::new(self.history.clone(), &self.signers)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -78,6 +78,7 @@ impl NodeError {
             | Self::Storage(
                 StorageError::Locked { .. }
                 | StorageError::Mismatch { .. }
+                | StorageError::UnverifiedRestarts(_)
                 | StorageError::NewerFormat { .. },
             ) => CONFIG_ERROR,
             Self::Engine(_) | Self::Restart(_) | Self::Storage(StorageError::Corrupt { .. }) => {

@@ -276,6 +276,7 @@ impl BackupWriter<'_> {
         };
         let file_system = Arc::new(DiskFileSystem::open(self.directory)?);
         let store = BlockStore::open(file_system.clone(), genesis, config)?;
+        store.check_restart_history()?;
         store.prune_removed_segments()?;
         store.discard_transitions()?;
         let open_source = |directory: &Path| {
@@ -287,7 +288,7 @@ impl BackupWriter<'_> {
         };
         let previous = self.previous_directory.map(open_source).transpose()?;
         let reversed_height = match &previous {
-            Some(previous) => previous.hide_reversed_blocks(&store.restart_history())?,
+            Some(previous) => previous.hide_reversed_blocks(&store)?,
             None => None,
         };
         // A failed read removes its blocks from these ranges.
@@ -310,7 +311,7 @@ impl BackupWriter<'_> {
             match open_source(&directory) {
                 _ if directory.is_file() => {}
                 Ok(older) if has_original_tip(&older, &directory) => {
-                    older.hide_reversed_blocks(&store.restart_history())?;
+                    older.hide_reversed_blocks(&store)?;
                     intact_backups.push((older, directory))
                 }
                 _ => damaged_directories.push(directory),

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use saltmarsh_types::{DecodeError, Height};
+use saltmarsh_types::{DecodeError, Height, RestartRecordError};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -40,6 +40,12 @@ pub enum StorageError {
         actual: String,
         expected: String,
     },
+    /// No block and no WAL was removed.
+    #[error(
+        "cannot verify restarts.bin in key_directory: {0}; if it is of another network, delete it. \
+         Otherwise copy restarts.bin and restart-signers.json from the keys of a current validator"
+    )]
+    UnverifiedRestarts(RestartRecordError),
     /// The call changed nothing.
     #[error("cannot {operation}: {reason}")]
     InvalidArgument {

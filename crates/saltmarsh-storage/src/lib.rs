@@ -25,7 +25,8 @@ pub use block_store::archive::{
 pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};
 pub use block_store::{
     BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MissingRanges, PrunePolicy,
-    ScrubProgress, WalPolicy, apply_restart_history, find_state_root_header, read_restart_history,
+    RestartConfig, ScrubProgress, WalPolicy, apply_restart_history, find_state_root_header,
+    read_restart_history,
 };
 pub use copy::copy_history;
 pub use current_tip_lock::CurrentTipLock;

@@ -127,6 +127,12 @@ impl RestartRecord {
         header.view == self.view && header.compute_digest() == self.block_digest
     }
 
+    /// Whether the final `header` was made after this restart, whose view is above all earlier ones (R6).
+    /// Release 0.3.0 did not ensure that, so this is false for a retroactive record.
+    pub fn is_passed_by(&self, header: &Header) -> bool {
+        !self.is_retroactive && header.height >= self.height && header.view >= self.view
+    }
+
     pub fn get_pin(&self) -> PinnedCheckpoint {
         PinnedCheckpoint {
             height: self.height,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use saltmarsh_ledger::{Ledger, Mempool, SnapshotManifest};
 use saltmarsh_storage::{
     BlockStore, EvidenceStore, FileSystem, PinnedSnapshot, SnapshotStore, StorageError, WalPolicy,
-    apply_restart_history, read_restart_history, reject_newer_format,
+    apply_restart_history, reject_newer_format,
 };
 use saltmarsh_types::{Decode, Genesis, ValidatorId};
 
@@ -104,17 +104,12 @@ pub(crate) fn adopt_restart_history(
     file_system: &Arc<dyn FileSystem>,
     select_wal_policy: impl FnOnce() -> Result<WalPolicy, StorageError>,
 ) -> Result<(), StorageError> {
-    let (network_id, history) = (*config.genesis.network_id(), &config.restart_history);
-    let stored = read_restart_history(file_system, network_id)?;
-    if stored.records().starts_with(history.records()) {
-        return Ok(());
-    }
     apply_restart_history(
         file_system.clone(),
         &config.genesis,
         config.block_store,
-        history,
-        select_wal_policy()?,
+        &config.restarts,
+        select_wal_policy,
     )?;
     Ok(())
 }

@@ -274,7 +274,7 @@ impl Cluster {
         }));
         let restarts = validators.map(|validator| validator.finish_restart(&votes).unwrap());
         for (index, restart) in signers.zip(Vec::from_iter(restarts)) {
-            self.configs[index].restart_history = restart.history;
+            self.configs[index].restarts = restart.restarts;
             self.start_node(index);
         }
     }
@@ -397,7 +397,7 @@ impl Cluster {
                 Err(EngineError::LaterIncarnation(later)) => {
                     drop(node);
                     self.crash_node(index);
-                    self.configs[index].restart_history = later.history;
+                    self.configs[index].restarts = later.to_config();
                     self.start_node(index);
                 }
                 Err(EngineError::Forked(fork)) if index == SUBJECT => self.fork = Some(fork),

@@ -87,7 +87,7 @@ fn survivor_rejoins_across_reversed_and_new_epochs_of_two_restarts() {
     cluster.rotate_keys(0);
     cluster.reverse_blocks(3);
     cluster.disks[SUBJECT] = survivor_disk;
-    cluster.configs[SUBJECT].restart_history = RestartHistory::default();
+    cluster.configs[SUBJECT].restarts = Default::default();
     cluster.requests.clear();
     cluster.rejoin_subject();
     cluster.assert_complete_history();
@@ -159,7 +159,7 @@ fn assert_history_is_refused(mut cluster: Cluster, history: RestartHistory) {
     let incarnation = cluster.incarnations[SUBJECT];
     cluster.crash_node(1);
     cluster.disks[1] = MemoryFileSystem::new();
-    cluster.configs[1].restart_history = history;
+    cluster.configs[1].restarts.history = history;
     cluster.start_node(1);
     cluster.requests.clear();
     cluster.wait_until(|cluster| {
@@ -341,7 +341,7 @@ fn build_cluster_without_record() -> Cluster {
         cluster.disks[index]
             .remove_file("blocks/restart-history")
             .unwrap();
-        cluster.configs[index].restart_history = RestartHistory::default();
+        cluster.configs[index].restarts = Default::default();
         cluster.start_node(index);
     }
     cluster

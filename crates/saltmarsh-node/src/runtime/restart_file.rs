@@ -3,7 +3,8 @@
 
 use std::io::ErrorKind;
 
-use saltmarsh_api::files::{FileError, read_bytes, replace_file};
+use saltmarsh_api::files::{FileError, read_bytes, read_json, replace_file, write_json};
+use saltmarsh_storage::{BlockStore, RestartConfig};
 use saltmarsh_types::{Decode, Encode, MAX_RESTART_HISTORY_BYTES, RestartHistory, ValidatorSet};
 
 use super::peer_cache::replace_peer_cache;
@@ -11,9 +12,25 @@ use crate::error::{NodeError, Result};
 use crate::keys::KeyDirectory;
 
 const FILE_NAME: &str = "restarts.bin";
+/// The validator set that signed the records. An old data directory lacks it.
+const SIGNERS_FILE_NAME: &str = "restart-signers.json";
 
-/// Returns the records in `keys`. They are trusted like the keys.
-pub(super) fn read_restart_file(keys: &KeyDirectory) -> Result<RestartHistory> {
+/// Returns the records in `keys`, with the sets that can verify them. One of those is `cached_set`.
+pub(super) fn read_restart_config(
+    keys: &KeyDirectory,
+    cached_set: ValidatorSet,
+) -> Result<RestartConfig> {
+    let mut restarts = RestartConfig::new(read_restart_file(keys)?, &cached_set);
+    restarts.signer_sets.extend(read_signers(keys));
+    Ok(restarts)
+}
+
+fn read_signers(keys: &KeyDirectory) -> Option<ValidatorSet> {
+    read_json(&keys.path().join(SIGNERS_FILE_NAME)).ok()
+}
+
+/// Returns the records in `keys`. No signature is verified.
+pub fn read_restart_file(keys: &KeyDirectory) -> Result<RestartHistory> {
     let path = keys.path().join(FILE_NAME);
     match read_bytes(&path, MAX_RESTART_HISTORY_BYTES) {
         Err(FileError::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => {
@@ -26,20 +43,47 @@ pub(super) fn read_restart_file(keys: &KeyDirectory) -> Result<RestartHistory> {
     }
 }
 
-pub(super) fn write_restart_file(keys: &KeyDirectory, history: &RestartHistory) -> Result<()> {
+fn write_restart_file(keys: &KeyDirectory, history: &RestartHistory) -> Result<()> {
     Ok(replace_file(
         &keys.path().join(FILE_NAME),
         &history.to_bytes(),
     )?)
 }
 
-/// Makes the next start use the verified `history`. `validators` is a set of the current chain. It
-/// replaces the cached one, which may be reversed.
+fn write_signers(keys: &KeyDirectory, signers: &ValidatorSet) -> Result<()> {
+    Ok(write_json(&keys.path().join(SIGNERS_FILE_NAME), signers)?)
+}
+
+/// Adds to `keys`, which have `known`, what only the opened `block_store` has. A restored backup can
+/// have more records, and an operator can have copied them without their signers.
+pub(super) fn update_restart_files(
+    keys: &KeyDirectory,
+    known: &RestartHistory,
+    block_store: &BlockStore,
+) -> Result<()> {
+    let history = block_store.restart_history();
+    if history.extends(known) {
+        write_restart_file(keys, &history)?;
+    }
+    if !history.records().is_empty()
+        && let Some(signers) =
+            (block_store.get_validator_set(history.signer_epoch())?).into_option()
+        && read_signers(keys).is_none_or(|stored| stored.digest() != signers.digest())
+        && let Err(error) = write_signers(keys, &signers)
+    {
+        tracing::warn!(%error, "cannot save the signers of the restart records");
+    }
+    Ok(())
+}
+
+/// Makes the next start use `restarts`, whose only set has signed them. `validators` is a set of the
+/// current chain. It replaces the cached one, which may be reversed.
 pub fn store_restart_history(
     keys: &KeyDirectory,
-    history: &RestartHistory,
+    restarts: &RestartConfig,
     validators: &ValidatorSet,
 ) -> Result<()> {
     replace_peer_cache(keys, validators)?;
-    write_restart_file(keys, history)
+    (restarts.signer_sets.iter()).try_for_each(|signers| write_signers(keys, signers))?;
+    write_restart_file(keys, &restarts.history)
 }

@@ -14,7 +14,7 @@ use saltmarsh_types::{Epoch, Genesis, ValidatorId};
 
 use super::membership::Membership;
 use super::peer_cache::PeerCache;
-use super::restart_file::{read_restart_file, write_restart_file};
+use super::restart_file::{read_restart_config, update_restart_files};
 use super::{MAX_QUEUED_COMMANDS, RunningNode, archive, indexer, upload};
 use crate::api::{ApiServer, LatestSetFn};
 use crate::archive_store::ArchiveStore;
@@ -42,7 +42,7 @@ pub(super) fn build_engine_configs(
     let sync_config = (config.catch_up).to_sync_config(genesis.validator_set().validator_count());
     let chain_config = ChainConfig {
         genesis,
-        restart_history: read_restart_file(&keys)?,
+        restarts: read_restart_config(&keys, cached_set)?,
         block_store: BlockStoreConfig {
             cache_size_bytes,
             has_archive: config.archive.is_some(),
@@ -128,13 +128,11 @@ impl Startup {
     ) -> Result<(RunningNode, Receiver<ChainCommand>, Sender<CheckpointJob>)> {
         let services = role.services;
         let restart_history = services.block_store.restart_history();
-        // A restored backup can have more records than the keys.
-        if restart_history.extends(&self.chain_config.restart_history) {
-            write_restart_file(
-                &KeyDirectory::new(&self.config.key_directory),
-                &restart_history,
-            )?;
-        }
+        update_restart_files(
+            &KeyDirectory::new(&self.config.key_directory),
+            &self.chain_config.restarts.history,
+            &services.block_store,
+        )?;
         #[cfg(feature = "hooks")]
         self.hooks.handle_start(role.own_id, &services);
         let (stop_sender, stop_receiver) = channel();

@@ -127,7 +127,7 @@ fn build_engine_config(
     let wal_owner = keys.read_wal_owner()?;
     let find_key = keys.open_voting_keys(&config.data_directory, *chain.genesis.network_id())?;
     Ok(EngineConfig {
-        restart_history: chain.restart_history,
+        restarts: chain.restarts,
         block_store: chain.block_store,
         archiver,
         sync,

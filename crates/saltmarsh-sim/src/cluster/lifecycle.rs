@@ -79,7 +79,7 @@ impl Cluster {
         };
         if let EngineError::LaterIncarnation(later) = error {
             trace!(self, "node {node} adopts {:?}", later.history.records());
-            self.nodes[node].config.restart_history = later.history;
+            self.nodes[node].config.restarts = later.to_config();
             self.nodes[node].authenticated_epoch = Epoch(0);
             self.kill_node(node);
             return self.start_node(node);

@@ -69,7 +69,7 @@ impl Cluster {
             .collect::<Result<_, _>>()?;
         for &node in signers {
             let restart = self.open_stopped_validator(node)?.finish_restart(&votes)?;
-            self.nodes[node].config.restart_history = restart.history;
+            self.nodes[node].config.restarts = restart.restarts;
         }
         trace!(self, "{signers:?} restart the network at {header:?}");
         let signer = self.open_stopped_validator(signers[0])?;
@@ -79,9 +79,9 @@ impl Cluster {
         if self.count_unchanged_keys(signers, &previous_set) <= previous_set.max_faulty() {
             // The other validators must refuse these signers ("Reversed keys" in docs/operators/recovery.md).
             trace!(self, "operators copy the restart records to every node");
-            let history = self.nodes[signers[0]].config.restart_history.clone();
+            let history = self.nodes[signers[0]].config.restarts.clone();
             for state in &mut self.nodes {
-                state.config.restart_history = history.clone();
+                state.config.restarts = history.clone();
             }
         }
         for state in &mut self.nodes {

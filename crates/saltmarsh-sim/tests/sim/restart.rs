@@ -222,6 +222,26 @@ fn last_block_of_an_epoch_is_finalized_without_a_child() {
 }
 
 #[test]
+fn votes_wait_for_the_expiry_of_batches_only_if_the_restart_block_keeps_its_time() {
+    let find_delay_ms = |network: StoppedNetwork| {
+        let plan = network
+            .open_validator(0)
+            .build_plan(&network.collect_reports());
+        let min_time_ms = plan.unwrap().find_min_publication_time_ms();
+        min_time_ms.map(|time_ms| time_ms - network.header.timestamp_ms)
+    };
+    assert_eq!(find_delay_ms(StoppedNetwork::with_transfer()), None);
+    let network = StoppedNetwork::with_removal(ValidatorId(2));
+    let batch_ttl_ms = network
+        .cluster
+        .test_network()
+        .validators()
+        .parameters()
+        .batch_ttl_ms;
+    assert!(find_delay_ms(network) > Some(batch_ttl_ms));
+}
+
+#[test]
 fn lost_validator_only_nullifies_the_first_views_of_the_next_epoch() {
     let network = StoppedNetwork::with_removal(ValidatorId(2));
     network.finish_restart();
@@ -360,7 +380,7 @@ fn restart_with_data_loss_discards_a_transition_whose_blocks_nobody_has() {
         .into_option()
         .unwrap();
     let mut config = network.cluster.get_engine_config(3).clone();
-    config.restart_history = (*signer_store.restart_history()).clone();
+    config.restarts.history = (*signer_store.restart_history()).clone();
     let disk = Arc::new(network.disks[3].clone());
     let mut follower = open_engine(config, disk, 0, NOW).unwrap().validator;
     follower

@@ -10,7 +10,7 @@ use super::commit::{ChainState, get_unit_range};
 use super::lookup::{ReadError, ReadResult, convert_to_lookup};
 use super::{BlockStore, Layer, Lookup, State};
 use crate::Result;
-use crate::envelope::Tag;
+use crate::envelope::{DataDirectory, Tag};
 
 pub(super) const FINALIZATION_DIRECTORY: &str = "finalizations";
 pub(super) const VALIDATOR_SET_DIRECTORY: &str = "validator-sets";
@@ -45,6 +45,14 @@ impl FinalizationKey {
 
 fn get_validator_set_path(epoch: u64) -> String {
     format!("{VALIDATOR_SET_DIRECTORY}/{epoch:010}{EPOCH_SUFFIX}")
+}
+
+/// Returns the set of `epoch`, which is above 0, unless its file is missing or damaged.
+pub(super) fn read_validator_set_file(
+    directory: &DataDirectory,
+    epoch: u64,
+) -> Result<Option<ValidatorSet>> {
+    directory.read_value(&get_validator_set_path(epoch), VALIDATOR_SET_TAG)
 }
 
 /// Like [`BlockStore::find_state_root_header`], for any source of headers.

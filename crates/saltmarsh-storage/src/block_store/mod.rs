@@ -57,7 +57,9 @@ pub use self::maintenance::ScrubProgress;
 pub use self::pruning::PrunePolicy;
 pub use self::read::FoundBatch;
 use self::recheck::RecheckState;
-pub use self::restart_history::{WalPolicy, apply_restart_history, read_restart_history};
+pub use self::restart_history::{
+    RestartConfig, WalPolicy, apply_restart_history, read_restart_history,
+};
 use self::slot_file::SlotFile;
 use crate::Result;
 use crate::envelope::DataDirectory;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltmarsh_types::{Digest, Genesis, Height, ProtocolVersion};
+use saltmarsh_types::{Digest, Genesis, Height, ProtocolVersion, RestartHistory};
 
 use super::archive::Archive;
 use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
@@ -25,15 +25,26 @@ impl BlockStore {
     /// read-only. Check [`Self::is_tip_lowered`] before voting.
     ///
     /// # Errors
-    /// Returns [`crate::StorageError::Mismatch`] for the store of another network.
+    /// Returns [`crate::StorageError::Mismatch`] for the store of another network, and
+    /// [`crate::StorageError::Corrupt`] if its restart history is damaged.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         genesis: &Genesis,
         config: BlockStoreConfig,
     ) -> Result<Self> {
+        let restart_history = read_restart_history(&file_system, *genesis.network_id())?;
+        Self::open_with_history(file_system, genesis, config, restart_history)
+    }
+
+    /// Like [`Self::open`], with `restart_history` instead of the stored one, which may be damaged.
+    pub fn open_with_history(
+        file_system: Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        config: BlockStoreConfig,
+        restart_history: RestartHistory,
+    ) -> Result<Self> {
         let subdirectories = [IMMUTABLE_DIRECTORIES.as_slice(), &[MUTABLE_DIRECTORY]].concat();
         let directory = DataDirectory::open(file_system, *genesis.network_id(), &subdirectories)?;
-        let restart_history = read_restart_history(&directory.file_system, directory.network_id)?;
         let restart_history = Arc::new(restart_history);
         let has_restarts = !restart_history.records().is_empty();
         let (commit_files, commit, integrity) = CommitFiles::open(&directory, has_restarts)?;

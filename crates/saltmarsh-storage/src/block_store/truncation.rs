@@ -1,13 +1,13 @@
 //! Removes everything from one height on, so that no later read, scan or index rebuild finds it.
 
-use saltmarsh_types::{Epoch, Height, RestartHistory};
+use saltmarsh_types::{Epoch, Height};
 
 use super::archive::get_window_heights;
 use super::commit::ChainState;
 use super::lookup::convert_to_lookup;
 use super::segment::SegmentWriter;
 use super::{BlockStore, Lookup, history, segment};
-use crate::{Result, snapshot_store};
+use crate::{Result, StorageError, snapshot_store};
 
 pub(super) struct Truncation {
     /// The lowest reversed height.
@@ -134,15 +134,20 @@ impl BlockStore {
         segments.update_retained_segments(directory)
     }
 
-    /// Hides the blocks of this read-only store that `history` reverses, and returns the height of
-    /// the first one.
-    pub(crate) fn hide_reversed_blocks(&self, history: &RestartHistory) -> Result<Option<Height>> {
-        let is_later = !self.0.restart_history.extends(history);
-        let height = self.find_reversed_height(history)?;
-        let Some(height) = height.filter(|&height| is_later && height <= self.get_tip().height)
-        else {
+    /// Hides the blocks of this read-only store that the history of `current` reverses, and returns
+    /// the height of the first one. One of the two stores must have the set of that history's signers.
+    pub(crate) fn hide_reversed_blocks(&self, current: &Self) -> Result<Option<Height>> {
+        let history = &current.0.restart_history;
+        let Some(height) = self.find_reversed_block(history)? else {
             return Ok(None);
         };
+        let verification = current.verify_restart_history(history)?;
+        if let Err(cause) = self.verify_restart_history(history)?.or(verification) {
+            return Err(StorageError::InvalidArgument {
+                operation: "omit the reversed blocks of an older backup",
+                reason: format!("{cause}; repeat the backup when the validator has caught up"),
+            });
+        }
         let Truncation { chain, .. } = self.plan_truncation(height)?;
         let (mut state, mut archive) = self.lock_states();
         let heights = get_window_heights(height.0).start..u64::MAX;

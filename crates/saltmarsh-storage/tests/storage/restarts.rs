@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use saltmarsh_storage::*;
-use saltmarsh_types::testing::{build_restart_record, certify_restart};
+use saltmarsh_types::testing::{TestConfig, TestNetwork, build_restart_record, certify_restart};
 use saltmarsh_types::*;
 
 use crate::chain::{CHAIN, CONFIG, TIP, create_store, open_store, to_height};
@@ -35,7 +35,10 @@ fn apply_history(
     wal_policy: WalPolicy,
 ) -> Result<Option<String>> {
     let file_system = share_file_system(file_system);
-    apply_restart_history(file_system, &CHAIN.genesis, CONFIG, history, wal_policy)
+    let restarts = RestartConfig::new(history.clone(), &CHAIN.validator_sets[2]);
+    apply_restart_history(file_system, &CHAIN.genesis, CONFIG, &restarts, || {
+        Ok(wal_policy)
+    })
 }
 
 fn open_wal(file_system: &MemoryFileSystem) -> (Wal, usize) {
@@ -259,6 +262,95 @@ fn tip_falls_below_a_gap_that_contains_the_restart_height() {
     }
 }
 
+const HISTORY_PATH: &str = "blocks/restart-history";
+
+/// Applies `history` with the stored validator sets only.
+fn apply_without_signers(
+    file_system: &MemoryFileSystem,
+    history: &RestartHistory,
+    wal_policy: WalPolicy,
+) -> Result<Option<String>> {
+    let restarts = RestartConfig::new(history.clone(), CHAIN.genesis.validator_set());
+    let file_system = share_file_system(file_system);
+    apply_restart_history(file_system, &CHAIN.genesis, CONFIG, &restarts, || {
+        Ok(wal_policy)
+    })
+}
+
+#[test]
+fn records_of_another_network_or_of_unknown_signers_remove_nothing() {
+    let (empty, file_system) = (RestartHistory::default(), create_directory(TIP));
+    let record = add_restart(&empty, 7).records()[0];
+    let other_genesis = TestNetwork::new(&TestConfig::default()).genesis;
+    for epoch in [0, 2, 9].map(Epoch) {
+        let fields = other_genesis.validator_set().fields().clone();
+        let signers = ValidatorSet::new(ValidatorSetFields { epoch, ..fields }).unwrap();
+        let restarts = RestartConfig::new(certify_restart(&empty, record, &signers), &signers);
+        let shared = share_file_system(&file_system);
+        let result = apply_restart_history(shared, &CHAIN.genesis, CONFIG, &restarts, || {
+            Ok(WalPolicy::Keep)
+        });
+        assert!(matches!(result, Err(StorageError::UnverifiedRestarts(_))));
+        let store = open_store(&file_system).unwrap();
+        assert_eq!(
+            (CHAIN.assert_complete(&store), &*store.restart_history()),
+            (TIP, &empty)
+        );
+    }
+}
+
+#[test]
+fn directory_below_the_signers_epoch_takes_the_records_unless_it_would_lose_its_wal() {
+    let history = add_restart(&RestartHistory::default(), 24);
+    let file_system = create_directory(9);
+    let result = apply_without_signers(&file_system, &history, WalPolicy::SetAside);
+    assert!(matches!(result, Err(StorageError::UnverifiedRestarts(_))));
+    assert_eq!(open_wal(&file_system).1, 1);
+    for _ in 0..2 {
+        apply_without_signers(&file_system, &history, WalPolicy::Keep).unwrap();
+    }
+    // The records alone are damage, because nothing verifies them.
+    let result = apply_without_signers(&file_system, &RestartHistory::default(), WalPolicy::Keep);
+    assert!(result.unwrap_err().is_corrupt());
+}
+
+#[test]
+fn lost_or_damaged_file_costs_no_block_although_the_restart_block_is_absent() {
+    let empty = RestartHistory::default();
+    let history = add_record(
+        &empty,
+        build_restart_record(&empty, &CHAIN.blocks[18].header),
+    );
+    for is_damaged in [false, true] {
+        let (file_system, store) = create_store(6);
+        CHAIN.install_base(&store, 24).unwrap();
+        CHAIN.extend_store(&store, TIP);
+        store.flush().unwrap();
+        if is_damaged {
+            file_system.replace_file(HISTORY_PATH, b"SM5:RHIS").unwrap();
+            assert!(open_store(&file_system).is_err_and(|error| error.is_corrupt()));
+            // Neither history shows which restart the file named.
+            let outdated_record = RestartRecord {
+                height: Height(25),
+                ..history.records()[0]
+            };
+            for outdated in [&empty, &add_record(&empty, outdated_record)] {
+                let result = apply_history(&file_system, outdated, WalPolicy::SetAside);
+                assert!(result.unwrap_err().is_corrupt());
+            }
+        }
+        assert_eq!(
+            apply_history(&file_system, &history, WalPolicy::SetAside).unwrap(),
+            None
+        );
+        let store = open_store(&file_system).unwrap();
+        assert_eq!(
+            (store.get_tip().height, &*store.restart_history()),
+            (to_height(TIP), &history)
+        );
+    }
+}
+
 #[test]
 fn backup_keeps_the_history_and_only_the_valid_blocks_of_a_reversed_previous_one() {
     let root = tempfile::tempdir().unwrap();
@@ -283,8 +375,8 @@ fn backup_keeps_the_history_and_only_the_valid_blocks_of_a_reversed_previous_one
         file_system,
         &CHAIN.genesis,
         CONFIG,
-        &history,
-        WalPolicy::Keep,
+        &RestartConfig::new(history.clone(), &CHAIN.validator_sets[2]),
+        || Ok(WalPolicy::Keep),
     )
     .unwrap();
 

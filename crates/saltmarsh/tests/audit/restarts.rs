@@ -4,7 +4,8 @@ use std::fs;
 use std::sync::Arc;
 
 use saltmarsh_storage::{
-    ArchiveWriter, BlockStore, BlockStoreConfig, DiskFileSystem, WalPolicy, apply_restart_history,
+    ArchiveWriter, BlockStore, BlockStoreConfig, DiskFileSystem, RestartConfig, WalPolicy,
+    apply_restart_history,
 };
 use saltmarsh_types::testing::{build_restart_record, certify_restart};
 use saltmarsh_types::{Encode, Height, RestartHistory, View};
@@ -53,8 +54,8 @@ fn passes_an_archive_whose_last_windows_a_restart_has_reversed() {
         file_system.clone(),
         &genesis,
         config,
-        &history,
-        WalPolicy::Keep,
+        &RestartConfig::new(history.clone(), genesis.validator_set()),
+        || Ok(WalPolicy::Keep),
     )
     .unwrap();
     let store = BlockStore::open(file_system, &genesis, config).unwrap();

@@ -193,6 +193,21 @@ fn backup_fails_while_its_validator_catches_up_and_block_time_is_ahead() {
 }
 
 #[test]
+fn backup_fails_if_its_validator_has_stalled_in_constant_block_time() {
+    let (network, source, store) = replace_running_disk();
+    let mut header = store.get_tip();
+    header.timestamp_ms = source.get_tip().timestamp_ms;
+    for _ in 0..2 {
+        (header.height, header.parent) = (header.height.next(), store.get_tip().compute_digest());
+        let block = ExecutedBlock::from_bytes(header.to_bytes()).unwrap();
+        store.append_blocks(&[Arc::new(block)], None).unwrap();
+    }
+    store.flush().unwrap();
+    let output = network.run_with_faults(0, "backup behind", &[("MONOTONIC_RATE", "10")]);
+    output.assert_result(1, "stores no current block");
+}
+
+#[test]
 fn backup_fails_while_its_validator_backfills() {
     let (network, source, store) = replace_running_disk();
     let (tip, validators) = (

@@ -6,30 +6,30 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use saltmarsh_api::files::read_secret_key;
 use saltmarsh_node::read_json;
 use saltmarsh_storage::{
-    BlockStore, BlockStoreConfig, DiskFileSystem, WalPolicy, apply_restart_history,
+    BlockStore, BlockStoreConfig, DiskFileSystem, RestartConfig, WalPolicy, apply_restart_history,
 };
 use saltmarsh_types::testing::{TestConfig, TestNetwork, build_restart_record, certify_restart};
-use saltmarsh_types::{
-    Encode, Genesis, Height, RestartHistory, RestartRecord, ValidatorSet, ValidatorSetFields,
-};
+use saltmarsh_types::{Encode, Genesis, Height, RestartHistory, RestartRecord, ValidatorIndex};
 use tempfile::TempDir;
 
 use crate::support::{Network, Output, run_command};
 
 const RESTART_HEIGHT: Height = Height(60);
+const HISTORY_PATH: &str = "blocks/restart-history";
 const ARCHIVE: &str = "validators/0/archive";
 
 struct Fixture {
     directory: PathBuf,
     genesis: Genesis,
-    /// Also in `restarts.bin`. Nothing here verifies its signers.
+    /// Also in `restarts.bin`.
     history: RestartHistory,
     _root: TempDir,
 }
 
-fn open_store(directory: &Path, genesis: &Genesis) -> BlockStore {
+pub fn open_store(directory: &Path, genesis: &Genesis) -> BlockStore {
     let file_system = Arc::new(DiskFileSystem::open_read_only(directory).unwrap());
     BlockStore::open(file_system, genesis, BlockStoreConfig::default()).unwrap()
 }
@@ -56,12 +56,11 @@ impl Fixture {
             is_retroactive: true,
             ..build_restart_record(&empty, &header)
         };
-        let test_genesis = TestNetwork::new(&TestConfig::default()).genesis;
-        let signers = ValidatorSet::new(ValidatorSetFields {
-            epoch: header.epoch,
-            ..test_genesis.validator_set().fields().clone()
-        });
-        let history = certify_restart(&empty, record, &signers.unwrap());
+        let signers = store.get_validator_set(header.epoch).unwrap();
+        let signers = signers.into_option().unwrap();
+        let key = read_secret_key(&directory.join("validators/0/keys/voting-0.key")).unwrap();
+        let signature = record.sign(&signers, ValidatorIndex(0), &key);
+        let history = RestartHistory::assemble(vec![record], &signers, [signature]).unwrap();
         fs::write(directory.join("restarts.bin"), history.to_bytes()).unwrap();
         Self {
             directory,
@@ -78,8 +77,22 @@ impl Fixture {
     /// Does what the start of a validator does, and returns the directory of the reversed data.
     fn apply_history(&self, name: &str) -> Option<String> {
         let file_system = Arc::new(DiskFileSystem::open(self.directory.join(name)).unwrap());
-        let (config, policy) = (BlockStoreConfig::default(), WalPolicy::SetAside);
-        apply_restart_history(file_system, &self.genesis, config, &self.history, policy).unwrap()
+        let restarts = RestartConfig::new(self.history.clone(), self.genesis.validator_set());
+        let (config, select_policy) = (BlockStoreConfig::default(), || Ok(WalPolicy::SetAside));
+        apply_restart_history(file_system, &self.genesis, config, &restarts, select_policy).unwrap()
+    }
+
+    /// Stores the records and an unsigned one for block 1 in the data directory `name`.
+    fn write_unsigned_record(&self, name: &str) {
+        let store = open_store(&self.directory.join(name), &self.genesis);
+        let header = store.get_header(Height(1)).unwrap().into_option().unwrap();
+        let record = build_restart_record(&self.history, &header);
+        let signers = TestNetwork::new(&TestConfig::default()).genesis;
+        let history = certify_restart(&self.history, record, signers.validator_set());
+        let network_id = self.genesis.network_id().to_bytes();
+        let mut contents = [b"SM5:RHIS\x01", &*network_id, &history.to_bytes()].concat();
+        contents.extend(crc32fast::hash(&contents).to_be_bytes());
+        fs::write(self.directory.join(name).join(HISTORY_PATH), contents).unwrap();
     }
 
     /// Returns the tip's height and the number of transfers that a passing audit reports.
@@ -107,6 +120,46 @@ fn audit_with_the_records_fails_exactly_on_the_reversed_chain() {
             output.assert_result(1, "conflicts with the pin");
         }
     }
+}
+
+#[test]
+fn audit_and_backup_refuse_a_damaged_or_unsigned_record() {
+    let fixture = Fixture::extract();
+    fixture.write_unsigned_record("reversed-backup");
+    let output = fixture.run_command("audit reversed-backup --restarts restarts.bin");
+    output.assert_result(1, "conflicts with the pin");
+
+    let name = "validators/0/data";
+    let data_directory = fixture.directory.join(name);
+    fs::rename(fixture.directory.join("later-backup"), &data_directory).unwrap();
+    let assert_refusals = |expected_finding| {
+        let output = fixture.run_command(&format!("audit {name}"));
+        output.assert_result(1, expected_finding);
+        let output = fixture.run_command("validator backup --config validators/0/node.toml new");
+        output.assert_result(1, "blocks/restart-history is corrupt");
+    };
+    fixture.write_unsigned_record(name);
+    assert_refusals("the stored restart records");
+    fs::write(data_directory.join(HISTORY_PATH), "SM5:RHIS").unwrap();
+    assert_refusals("corrupt at height 1080: blocks/restart-history");
+}
+
+#[test]
+fn audit_continues_without_the_header_of_an_audited_restart_block() {
+    let fixture = Fixture::extract();
+    let arguments = "later-backup --state-directory state --restarts restarts.bin";
+    let expected = fixture.audit_history(arguments);
+    let store = open_store(&fixture.directory.join("later-backup"), &fixture.genesis);
+    let child = store.get_header(RESTART_HEIGHT).unwrap().into_option();
+    let (path, parent) = (
+        fixture.directory.join("later-backup/blocks/headers"),
+        child.unwrap().parent,
+    );
+    let mut contents = fs::read(&path).unwrap();
+    let offset = contents.windows(32).position(|bytes| bytes == parent.0);
+    contents[offset.unwrap()] ^= 1;
+    fs::write(path, contents).unwrap();
+    assert_eq!(fixture.audit_history(arguments), expected);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use saltmarsh_engine::restart::SignedRecords;
 use saltmarsh_types::{Decode, Encode};
 
 use crate::disk_loss::parse_field;
+use crate::restart_history::open_store;
 use crate::support::{Network, TIMEOUT, wait_until};
 
 /// Restarts validators 0 to 2 from a backup with one transfer, and starts none. Validator 3 has
@@ -145,4 +146,56 @@ fn records_of_an_earlier_restart_spread_from_one_validator() {
         [false, false, true]
     );
     network.assert_transfer_count(1);
+}
+
+#[test]
+fn plan_prints_the_last_kept_height_and_an_earlier_time_than_that_of_its_block() {
+    let mut network = Network::start(4);
+    network.count_transfers(0, network.settle_transfer());
+    network.cluster.stop_all();
+    network
+        .run_validator_command(0, "backup old")
+        .assert_result(0, "Wrote");
+    let tip = open_store(&network.get_path("old"), &network.generated.genesis).get_tip();
+    network.restore_backup(0, "old");
+    network
+        .run_validator_command(0, "recover report")
+        .assert_result(0, "Wrote");
+    let output = network.run_validator_command(0, "recover plan 0.report");
+    assert_eq!(
+        parse_field(&output, "Last kept height"),
+        tip.height.to_string()
+    );
+    let time: jiff::Timestamp = parse_field(&output, "Last timestamp").parse().unwrap();
+    assert_eq!(time.as_millisecond() as u64, tip.timestamp_ms - 1);
+}
+
+#[test]
+fn retire_keys_refuses_the_backup_and_the_validators_of_a_reversed_rotation() {
+    let mut network = Network::start(4);
+    network.count_transfers(0, network.settle_transfer());
+    network.cluster.stop_all();
+    for index in 0..3 {
+        let output = network.run_validator_command(0, &format!("backup old-{index}"));
+        output.assert_result(0, "Wrote");
+    }
+    network.start_validators();
+    network.rotate_voting_keys(3);
+    network.count_transfers(3, network.settle_transfer());
+    network
+        .run_command("export validators")
+        .assert_result(0, "");
+    network.cluster.stop_all();
+    network
+        .run_validator_command(3, "backup rotated")
+        .assert_result(0, "Wrote");
+    restart_from_backups(&mut network);
+    (0..3).for_each(|index| network.cluster.start_validator(index).unwrap());
+    start_survivor(&mut network);
+    network.cluster.wait_until_ready(TIMEOUT).unwrap();
+    let output = network.run_validator_command(3, "retire-keys --backup rotated");
+    output.assert_result(1, "a restart has reversed the blocks of rotated");
+    let directory = network.generated.layout.get_validator_directory(3);
+    assert!(directory.join("keys/voting-0.key").exists());
+    assert!(directory.join("keys/restart-signers.json").exists());
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_consensus::{Record, TermLayout};
-use saltmarsh_storage::{WalPolicy, apply_restart_history};
+use saltmarsh_storage::{RestartConfig, WalPolicy, apply_restart_history};
 use saltmarsh_types::{
     Block, Certificate, Finalization, Header, RestartHistory, RestartRecord, ValidatorSet, View,
     Vote,
@@ -19,7 +19,7 @@ pub struct FinishedRestart {
     /// The header of the restart block.
     pub header: Header,
     /// The caller stores these records with the keys.
-    pub history: RestartHistory,
+    pub restarts: RestartConfig,
     /// The validator set that follows the restart block.
     pub validators: ValidatorSet,
     /// Whether that block ends its epoch, and the plan may have lost data. The next epoch starts in
@@ -36,8 +36,8 @@ impl StoppedValidator {
         let record = record
             .filter(|record| record.block_digest == vote.digest)
             .ok_or(RestartError::NotSigned)?;
-        let (certificate, history) = self.assemble_votes(vote, record, votes)?;
-        let mut stopped = self.adopt_history(&history)?;
+        let (certificate, restarts) = self.assemble_votes(vote, record, votes)?;
+        let mut stopped = self.adopt_history(&restarts)?;
 
         let header = blocks
             .last()
@@ -69,7 +69,7 @@ impl StoppedValidator {
         }
         Ok(FinishedRestart {
             header,
-            history,
+            restarts,
             validators: stopped.chain.ledger().get_validator_set().clone(),
             needs_next_restart,
         })
@@ -98,7 +98,7 @@ impl StoppedValidator {
         vote: Vote,
         record: RestartRecord,
         votes: &[RestartVote],
-    ) -> Result<(Certificate, RestartHistory), RestartError> {
+    ) -> Result<(Certificate, RestartConfig), RestartError> {
         let block_store = self.block_store();
         // After an interrupted call, the restart block may already have ended its epoch.
         let validators = block_store
@@ -142,28 +142,29 @@ impl StoppedValidator {
         let signatures = signatures.into_iter().take(quorum);
         Ok((
             Certificate::assemble(vote, validators.scheme(), signatures),
-            history,
+            RestartConfig::new(history, &validators),
         ))
     }
 
-    /// Opens the data directory again under `history`, with the same WAL.
-    fn adopt_history(self, history: &RestartHistory) -> Result<Self, RestartError> {
-        let (config, file_system) = (self.config.clone(), self.file_system.clone());
+    /// Opens the data directory again under `restarts`, with the same WAL.
+    fn adopt_history(self, restarts: &RestartConfig) -> Result<Self, RestartError> {
+        let (mut config, file_system) = (self.config.clone(), self.file_system.clone());
         let now = Now {
             monotonic: Default::default(),
             unix_ms: self.opened_at_ms,
         };
-        if self.restart_history().records() == history.records() {
+        if self.restart_history().records() == restarts.history.records() {
             return Ok(self);
         }
         drop(self);
+        config.restarts = restarts.clone();
         let (genesis, store_config) = (&config.genesis, config.block_store);
         apply_restart_history(
             file_system.clone(),
             genesis,
             store_config,
-            history,
-            WalPolicy::Keep,
+            &config.restarts,
+            || Ok(WalPolicy::Keep),
         )?;
         Self::open(config, file_system, now)
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use saltmarsh_consensus::{Record, Term, TermLayout};
 use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::{
-    Block, Digest, Encode, Header, Incarnation, RestartRecord, ValidatorId, ValidatorSet, View,
-    Vote, VoteKind,
+    Block, Digest, Encode, Header, Height, Incarnation, RestartRecord, ValidatorId, ValidatorSet,
+    View, Vote, VoteKind,
 };
 
 use super::{Report, RestartError, SignedReport, StoppedValidator};
@@ -31,6 +31,8 @@ pub struct RestartPlan {
     pub(super) record: RestartRecord,
     /// The timestamp of the last block that the plan keeps.
     last_timestamp_ms: u64,
+    /// A time at which every earlier batch has expired.
+    expiry_time_ms: u64,
     /// A time by which the chain had stopped.
     pub(super) stop_time_ms: u64,
     /// The blocks above this validator's tip, ending with the restart block.
@@ -61,6 +63,23 @@ impl RestartPlan {
 
     pub fn last_timestamp_ms(&self) -> u64 {
         self.last_timestamp_ms
+    }
+
+    /// Returns the height of the first block that the plan does not keep.
+    pub fn get_reversed_height(&self) -> Height {
+        // The last block of an epoch is kept, and is itself the restart block.
+        match self.header.view == self.vote.view {
+            true => self.header.height,
+            false => self.header.height.next(),
+        }
+    }
+
+    /// Returns the time before which no vote may be published, if there is one. A restart block that ends
+    /// its epoch keeps its own time, so only the clocks can expire earlier batches. A plan that may
+    /// lose data needs no wait, because a restart of the next epoch follows it.
+    pub fn find_min_publication_time_ms(&self) -> Option<u64> {
+        (self.header.timestamp_ms < self.expiry_time_ms && self.check_completeness().is_ok())
+            .then_some(self.expiry_time_ms)
     }
 
     /// Returns the digest that operators compare. It covers the vote and the record.
@@ -162,18 +181,18 @@ impl StoppedValidator {
                 known_term
             };
         let view = get_restart_view(layout, Term(last_term));
+        // Each restart that this one reverses has moved block time ahead by the same margin.
+        let records = history.records().iter();
+        let reversed_count = records
+            .filter(|record| record.height > header.height)
+            .count();
+        let margin_ms = get_expiry_margin_ms(self.validators()) * (1 + reversed_count as u64);
+        let expiry_time_ms = stop_time_ms
+            .max(last_timestamp_ms)
+            .saturating_add(margin_ms);
         if blocks.is_empty() || !header.is_epoch_boundary() {
-            // Each restart that this one reverses has moved block time ahead by the same margin.
-            let records = history.records().iter();
-            let reversed_count = records
-                .filter(|record| record.height > header.height)
-                .count();
-            let margin_ms = get_expiry_margin_ms(self.validators()) * (1 + reversed_count as u64);
-            let timestamp_ms = stop_time_ms
-                .max(last_timestamp_ms)
-                .saturating_add(margin_ms);
             let block = ledger
-                .build_empty_block(&header.compute_digest(), view, timestamp_ms)
+                .build_empty_block(&header.compute_digest(), view, expiry_time_ms)
                 .expect("the parent is valid and its state root is known");
             header = block.header.clone();
             blocks.push(block);
@@ -190,6 +209,7 @@ impl StoppedValidator {
         Ok(RestartPlan {
             record: build_record(history.records(), &header, record_view),
             last_timestamp_ms,
+            expiry_time_ms,
             stop_time_ms,
             vote: Vote::finalize(self.validators().epoch(), view, header.compute_digest()),
             header,

@@ -24,8 +24,16 @@ fn create_first_chain() -> Fixture {
 impl Fixture {
     fn apply_history(self, history: &RestartHistory) -> Self {
         let file_system = share_file_system(&self.file_system);
-        let policy = WalPolicy::SetAside;
-        apply_restart_history(file_system, &CHAIN.genesis, CONFIG, history, policy).unwrap();
+        let restarts = RestartConfig::new(history.clone(), CHAIN.genesis.validator_set());
+        let select_policy = || Ok(WalPolicy::SetAside);
+        apply_restart_history(
+            file_system,
+            &CHAIN.genesis,
+            CONFIG,
+            &restarts,
+            select_policy,
+        )
+        .unwrap();
         Self::open(self.file_system, self.objects)
     }
 

@@ -8,6 +8,7 @@ mod headers;
 mod prefetch;
 mod replay;
 mod report;
+mod restarts;
 mod source;
 mod state;
 mod worker;
@@ -19,21 +20,18 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use saltmarsh_node::{ArchiveConfig, ArchiveStore, read_json};
 use saltmarsh_storage::{
-    BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore, find_state_root_header,
-    read_archived_history,
+    BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, SnapshotStore,
+    find_state_root_header, read_archived_history, read_restart_history,
 };
-use saltmarsh_types::{
-    Genesis, Header, Height, NetworkId, PinnedCheckpoint, RestartHistory, RestartRecord,
-    TransitionChain,
-};
+use saltmarsh_types::{Genesis, Header, Height, NetworkId, PinnedCheckpoint, TransitionChain};
 
 use self::archive::ArchiveSource;
 use self::prefetch::PrefetchingStore;
 use self::report::{Finding, FindingKind, Report};
+use self::restarts::Restarts;
 use self::source::Source;
 use self::state::{StartingPoint, StateDirectory};
 use super::genesis::check_network_id;
-use crate::files::read_restarts;
 use crate::output::{OutputArguments, start_progress_bar};
 
 /// The sequential replay cannot supply more workers, and each may hold a copy of the balances.
@@ -117,14 +115,22 @@ struct DataDirectory {
     genesis: Arc<Genesis>,
     blocks: BlockStore,
     snapshots: SnapshotStore,
+    has_damaged_restarts: bool,
 }
 
 impl DataDirectory {
     fn open(data_directory: &Path, genesis: Arc<Genesis>) -> Result<Self> {
-        let file_system = Arc::new(DiskFileSystem::open_read_only(data_directory)?);
+        let file_system: Arc<dyn FileSystem> =
+            Arc::new(DiskFileSystem::open_read_only(data_directory)?);
         // A running validator writes a snapshot after the commit of its block.
         let snapshots = SnapshotStore::open(file_system.clone(), *genesis.network_id())?;
-        let blocks = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
+        let restarts = match read_restart_history(&file_system, *genesis.network_id()) {
+            Err(error) if error.is_corrupt() => None,
+            restarts => Some(restarts?),
+        };
+        let has_damaged_restarts = restarts.is_none();
+        let (config, restarts) = (BlockStoreConfig::default(), restarts.unwrap_or_default());
+        let blocks = BlockStore::open_with_history(file_system, &genesis, config, restarts)?;
         ensure!(
             blocks.get_tip().height > Height(0) || blocks.is_tip_lowered(),
             "{} has no finalized block; expected a validator's data_directory, or an archive of this network",
@@ -134,6 +140,7 @@ impl DataDirectory {
             snapshots,
             genesis,
             blocks,
+            has_damaged_restarts,
         })
     }
 }
@@ -189,25 +196,21 @@ fn run_audit(
         mut chain,
         totals,
         pin,
+        restart_pins: audited_restart_pins,
     } = match &state {
         Some(state) => state.load_starting_point(genesis)?,
         None => StartingPoint::from_genesis(genesis),
     };
     let start_height = ledger.get_finalized_header().height;
-    let pinned_restarts = arguments
-        .restarts
-        .as_deref()
-        .map(read_restarts)
-        .transpose()?;
-    let mut restarts = pinned_restarts.unwrap_or_default();
+    let mut restarts = Restarts::read_pinned(arguments.restarts.as_deref())?;
     let (blocks, directory): (Box<dyn Source>, _) = match archive {
         Some(config) => {
             let objects = PrefetchingStore::new(ArchiveStore::open(&config, genesis.network_id())?);
-            adopt_later_restarts(&mut restarts, read_archived_history(&objects)?);
+            restarts.stored = read_archived_history(&objects)?;
             (
                 Box::new(ArchiveSource::open(
                     Arc::new(objects),
-                    &restarts,
+                    restarts.get_latest(),
                     start_height,
                 )?),
                 None,
@@ -215,7 +218,7 @@ fn run_audit(
         }
         None => {
             let directory = DataDirectory::open(&arguments.location, genesis.clone())?;
-            adopt_later_restarts(&mut restarts, (*directory.blocks.restart_history()).clone());
+            restarts.stored = (*directory.blocks.restart_history()).clone();
             (Box::new(directory.blocks.clone()), Some(directory))
         }
     };
@@ -230,13 +233,12 @@ fn run_audit(
     if let Some(directory) = &directory {
         check_tip(directory, &mut report)?;
     }
-    // The earlier restarts of the current chain are ancestors of this one.
-    let restart = restarts.find_record_at(blocks.get_tip().height);
-    // An earlier audit has checked a stored record, whose block may be pruned by now.
-    let restart =
-        restart.filter(|record| arguments.restarts.is_some() || record.height > start_height);
-    let restart_pin = restart.map(RestartRecord::get_pin);
-    let pins = [&arguments.pin, pin.as_slice(), restart_pin.as_slice()].concat();
+    restarts.verify_signatures(&chain, directory.as_ref(), &mut report);
+    let restart_pins = restarts.list_pins(report.tip_height, start_height);
+    // The block of an audited restart may be pruned by now. `pin` descends from it.
+    let mut pins = restart_pins.clone();
+    pins.retain(|pin| !audited_restart_pins.contains(pin));
+    pins.extend(arguments.pin.iter().copied().chain(pin));
     // The headers between an old pin and `start_height` link it to a certificate.
     let first_height = pins
         .iter()
@@ -267,7 +269,7 @@ fn run_audit(
         report.finish();
     }
     if let Some(state) = state.filter(|_| report.passed) {
-        state.save_result(&report, &chain, checkpoint)?;
+        state.save_result(&report, &chain, checkpoint, &restart_pins)?;
     }
     arguments
         .output
@@ -276,13 +278,6 @@ fn run_audit(
         bail!("the audit failed: {finding}");
     }
     Ok(())
-}
-
-/// `stored` is untrusted. It cannot replace a pinned record, and the audit checks the blocks that it names.
-fn adopt_later_restarts(pinned: &mut RestartHistory, stored: RestartHistory) {
-    if stored.extends(pinned) {
-        *pinned = stored;
-    }
 }
 
 /// Reports a tip below the one that the files once had.

@@ -1,6 +1,7 @@
 //! The result of the last passed audit, from which the next one continues. It is trusted, like the
 //! genesis. `audit.json` is written last, so an interrupted update leaves the previous result.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,6 +37,9 @@ struct SavedResult {
     /// The last audited block, which every later history must contain.
     pin: Option<String>,
     checkpoint: AuditedCheckpoint,
+    /// The restart blocks that were audited. They are ancestors of `pin`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    restart_pins: BTreeSet<String>,
 }
 
 /// What an audit knows before it reads the history.
@@ -45,6 +49,7 @@ pub struct StartingPoint {
     /// Up to the finalized block of `ledger`.
     pub totals: Totals,
     pub pin: Option<PinnedCheckpoint>,
+    pub restart_pins: Vec<PinnedCheckpoint>,
 }
 
 impl StartingPoint {
@@ -54,6 +59,7 @@ impl StartingPoint {
             chain: TransitionChain::new((**genesis).clone()),
             totals: Totals::default(),
             pin: None,
+            restart_pins: Vec::new(),
         }
     }
 }
@@ -131,6 +137,8 @@ impl StateDirectory {
             chain,
             totals,
             pin: result.pin.as_deref().map(str::parse).transpose()?,
+            restart_pins: (result.restart_pins.iter().map(|pin| pin.parse()))
+                .collect::<Result<_, _>>()?,
         })
     }
 
@@ -140,11 +148,13 @@ impl StateDirectory {
         report: &Report,
         chain: &TransitionChain,
         checkpoint: Option<Checkpoint>,
+        new_restart_pins: &[PinnedCheckpoint],
     ) -> Result<()> {
-        let mut audited = self
+        let (mut audited, mut restart_pins) = self
             .result
-            .map(|result| result.checkpoint)
+            .map(|result| (result.checkpoint, result.restart_pins))
             .unwrap_or_default();
+        restart_pins.extend(new_restart_pins.iter().map(ToString::to_string));
         if let Some(checkpoint) = checkpoint {
             for height in self.snapshots.list_heights() {
                 if height != audited.height {
@@ -168,6 +178,7 @@ impl StateDirectory {
             network_id: report.network_id,
             pin: report.pin.clone(),
             checkpoint: audited,
+            restart_pins,
         };
         Ok(write_json(&self.path.join(RESULT_FILE_NAME), &result)?)
     }

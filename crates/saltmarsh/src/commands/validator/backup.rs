@@ -7,14 +7,16 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use saltmarsh_crypto::{Digest, hash_bytes};
-use saltmarsh_node::{ArchiveStore, NodeConfig, read_clocks, read_json};
+use saltmarsh_node::{
+    ArchiveStore, KeyDirectory, NodeConfig, read_clocks, read_json, read_restart_file,
+};
 use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, Lookup, ObjectStore, SnapshotStore,
     back_up_history, can_restore_ledger,
 };
 use saltmarsh_types::{Epoch, Genesis, Height, Validator};
 
-use super::current_tip::wait_for_current_tip;
+use super::current_tip::{get_child_epoch, wait_for_current_tip};
 use crate::output::format_timestamp;
 
 /// Three flush intervals.
@@ -117,14 +119,34 @@ pub fn check_keys(
         "no network can restart from {}: it is unfinished, or lacks an intact snapshot or a later block",
         directory.display()
     );
+    let current = open_data_directory(config)?;
+    let histories = [
+        Arc::new(read_restart_file(&KeyDirectory::new(
+            &config.key_directory,
+        ))?),
+        current
+            .as_ref()
+            .map(BlockStore::restart_history)
+            .unwrap_or_default(),
+    ];
+    for history in histories {
+        if let Some(height) = store.find_reversed_block(&history)? {
+            bail!(
+                "a restart has reversed the blocks of {} from height {height} on; export the validators and take a backup again",
+                directory.display()
+            );
+        }
+    }
+    if let Some(current) = current.filter(|current| current.get_tip().height > Height(0)) {
+        let current_epoch = get_child_epoch(&current.get_tip());
+        ensure!(
+            has_member_keys(&current, current_epoch.min(epoch), member)?,
+            "the data directory is in epoch {current_epoch}, and its chain does not have the keys that --validators names; export the validators again when the validator has caught up"
+        );
+    }
     let tip = store.get_tip();
-    let validators = store.get_validator_set(tip.epoch.min(epoch))?.into_option();
-    let entry = validators
-        .as_ref()
-        .and_then(|set| set.find_member(member.id));
     ensure!(
-        entry.is_some_and(|entry| entry.voting_key == member.voting_key
-            && entry.transport_key == member.transport_key),
+        has_member_keys(&store, tip.epoch.min(epoch), member)?,
         "{} ends at height {}, in epoch {}, which does not have the keys that --validators names; export the validators and take a backup again, at least 10 s after the rotation",
         directory.display(),
         tip.height,
@@ -165,13 +187,33 @@ pub fn list_current_entries(
     member: &Validator,
     epoch: Epoch,
 ) -> Result<Vec<Validator>> {
+    let store = open_data_directory(config)?;
+    store.map_or(Ok(Vec::new()), |store| {
+        list_tip_entries(&store, member, epoch)
+    })
+}
+
+/// Opens the data directory read-only, if it exists.
+fn open_data_directory(config: &NodeConfig) -> Result<Option<BlockStore>> {
     if !config.data_directory.is_dir() {
-        return Ok(Vec::new());
+        return Ok(None);
     }
     let file_system = Arc::new(DiskFileSystem::open_read_only(&config.data_directory)?);
     let genesis = read_json(&config.genesis_file)?;
-    let store = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
-    list_tip_entries(&store, member, epoch)
+    Ok(Some(BlockStore::open(
+        file_system,
+        &genesis,
+        BlockStoreConfig::default(),
+    )?))
+}
+
+/// Whether the stored set of `epoch` has `member` with the same keys.
+fn has_member_keys(store: &BlockStore, epoch: Epoch, member: &Validator) -> Result<bool> {
+    let validators = store.get_validator_set(epoch)?.into_option();
+    let entry = (validators.as_ref()).and_then(|set| set.find_member(member.id));
+    Ok(entry.is_some_and(|entry| {
+        entry.voting_key == member.voting_key && entry.transport_key == member.transport_key
+    }))
 }
 
 /// Returns the entries of `member` in the stored sets from the tip's on, and after `epoch`.

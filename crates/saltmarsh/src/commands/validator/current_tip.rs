@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use saltmarsh_engine::ArchiverConfig;
 use saltmarsh_storage::{BlockStore, BlockStoreConfig, CurrentTipLock, DiskFileSystem};
-use saltmarsh_types::{Genesis, Header, Height, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
+use saltmarsh_types::{Epoch, Genesis, Header, Height, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -23,12 +23,14 @@ pub fn wait_for_current_tip(
     while DiskFileSystem::is_locked(data_directory)? {
         // The last check starts after the timeout, even if this process was suspended.
         let elapsed = started_at.elapsed();
-        let (tip, parameters) = read_tip(data_directory, genesis)?;
+        let (tip, parameters, is_time_constant) = read_tip(data_directory, genesis)?;
         let idle_interval_ms = parameters.block_interval_ms.max(NOMINAL_BLOCK_INTERVAL_MS);
         let max_age_ms = 2 * flush_interval_ms + idle_interval_ms;
         let has_advanced = tip.height > *initial_height.get_or_insert(tip.height);
-        // Block time that is ahead stays constant, so it does not show the age of the tip.
-        let is_ahead = tip.timestamp_ms > started_at_ms + parameters.max_clock_skew_ms;
+        // Block time that is ahead stays constant, so it does not show the age of the tip. That
+        // also holds once the clock has passed it.
+        let is_ahead =
+            is_time_constant || tip.timestamp_ms > started_at_ms + parameters.max_clock_skew_ms;
         if tip.height > Height(0)
             && started_at_ms.saturating_sub(tip.timestamp_ms) <= max_age_ms
             && (!is_ahead || (has_advanced && CurrentTipLock::is_held(data_directory)?))
@@ -45,16 +47,26 @@ pub fn wait_for_current_tip(
     Ok(true)
 }
 
-/// Returns the stored tip, and the parameters of its child.
-fn read_tip(data_directory: &Path, genesis: &Genesis) -> Result<(Header, Parameters)> {
+pub fn get_child_epoch(header: &Header) -> Epoch {
+    match header.is_epoch_boundary() {
+        true => header.epoch.next(),
+        false => header.epoch,
+    }
+}
+
+/// Returns the stored tip, the parameters of its child, and whether the tip's time may have been
+/// ahead of its leader's clock.
+fn read_tip(data_directory: &Path, genesis: &Genesis) -> Result<(Header, Parameters, bool)> {
     let file_system = Arc::new(DiskFileSystem::open_read_only(data_directory)?);
     let store = BlockStore::open(file_system, genesis, BlockStoreConfig::default())?;
     let tip = store.get_tip();
-    let epoch = match tip.is_epoch_boundary() {
-        true => tip.epoch.next(),
-        false => tip.epoch,
-    };
-    let validators = store.get_validator_set(epoch)?.into_option();
+    let validators = store
+        .get_validator_set(get_child_epoch(&tip))?
+        .into_option();
     let validators = validators.as_ref().unwrap_or(genesis.validator_set());
-    Ok((tip, *validators.parameters()))
+    let parent = store.get_header(tip.height.previous())?.into_option();
+    let history = store.restart_history();
+    let is_time_constant = parent.is_some_and(|parent| parent.timestamp_ms == tip.timestamp_ms)
+        || (history.records().last()).is_some_and(|record| record.height == tip.height);
+    Ok((tip, *validators.parameters(), is_time_constant))
 }

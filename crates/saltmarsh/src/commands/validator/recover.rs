@@ -4,12 +4,15 @@ mod archive;
 mod earlier;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_engine::restart::{
     ReportStatus, RestartPlan, RestartVote, SignedReport, StoppedValidator,
 };
-use saltmarsh_node::{KeyDirectory, NodeConfig, open_stopped_validator, store_restart_history};
+use saltmarsh_node::{
+    KeyDirectory, NodeConfig, open_stopped_validator, read_clocks, store_restart_history,
+};
 use saltmarsh_types::{Digest, Encode, Header, Height};
 
 use self::archive::{ArchiveStatus, read_archive_status};
@@ -124,7 +127,9 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                     header.height
                 );
             }
+            let min_time_ms = plan.find_min_publication_time_ms();
             let vote = validator.sign_plan(plan, accept_data_loss)?;
+            min_time_ms.map_or(Ok(()), wait_for_batch_expiry)?;
             write_output(output_directory, "vote", &vote.to_bytes())
         }
         Step::Finish { vote_files } => {
@@ -134,9 +139,9 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                 .collect::<Result<_>>()?;
             let restart = validator.finish_restart(&votes)?;
             let keys = KeyDirectory::new(&config.key_directory);
-            store_restart_history(&keys, &restart.history, &restart.validators)?;
+            store_restart_history(&keys, &restart.restarts, &restart.validators)?;
             let height = restart.header.height;
-            print_field("Incarnation", restart.history.get_incarnation())?;
+            print_field("Incarnation", restart.restarts.history.get_incarnation())?;
             print_field(
                 "Pin",
                 format_args!("{height}:{}", restart.header.compute_digest()),
@@ -162,6 +167,20 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             earlier::adopt_records(&validator, config, &record_files)
         }
     }
+}
+
+/// Returns once the clock has reached `time_ms`.
+fn wait_for_batch_expiry(time_ms: u64) -> Result<()> {
+    if read_clocks().unix_ms < time_ms {
+        print_line!(
+            "The restart block ends its epoch. Waiting until {}, when every earlier batch has expired.",
+            format_timestamp(time_ms)
+        )?;
+    }
+    while let Some(delay_ms @ 1..) = time_ms.checked_sub(read_clocks().unix_ms) {
+        std::thread::sleep(Duration::from_millis(delay_ms.min(1000)));
+    }
+    Ok(())
 }
 
 fn read_reports(arguments: &ReportArguments) -> Result<Vec<SignedReport>> {
@@ -213,14 +232,17 @@ fn show_plan(
     }
     print_field("Restart height", plan.header().height)?;
     print_field("Restart view", plan.vote().view)?;
-    print_field("Last timestamp", format_timestamp(plan.last_timestamp_ms()))?;
+    print_field("Last kept height", plan.get_reversed_height().previous())?;
+    // A reversed block can have the time of the last kept one.
+    let last_timestamp_ms = plan.last_timestamp_ms().saturating_sub(1);
+    print_field("Last timestamp", format_timestamp(last_timestamp_ms))?;
     print_field(
         "Restart timestamp",
         format_timestamp(plan.header().timestamp_ms),
     )?;
     let mut archived_header = None;
     if let Some(archive) = &config.archive {
-        let status = read_archive_status(archive, validator.validators(), &plan)
+        let status = read_archive_status(archive, validator, &plan)
             .unwrap_or_else(ArchiveStatus::Unreadable);
         print_field("Archive", &status)?;
         if let ArchiveStatus::LaterBlock(header) = status {
@@ -240,7 +262,7 @@ fn show_plan(
             print_line!("If the reports of intact WALs are truthful, every final block is kept.")?
         }
         Err(error) => print_line!(
-            "WARNING: {error}. Transfers after the last timestamp will be reversed, although their proofs \
+            "WARNING: {error}. Transfers above the last kept height will be reversed, although their proofs \
              still verify. So will suspensions, key rotations and authority changes, which makes replaced keys \
              valid again: repeat them before clients can reach the API (docs/operators/recovery.md). \
              Obtain more reports, or sign with --accept-data-loss."
@@ -251,12 +273,7 @@ fn show_plan(
 
 /// Describes the loss that the archived, certified `header` proves.
 fn print_archive_warning(plan: &RestartPlan, header: &Header) -> Result<()> {
-    let restart = plan.header();
-    // The last block of an epoch is kept, and is itself the restart block.
-    let first_height = match restart.view == plan.vote().view {
-        true => restart.height,
-        false => restart.height.next(),
-    };
+    let first_height = plan.get_reversed_height();
     let blocks = match header.height >= first_height {
         true => format!("heights {first_height} to {}", header.height),
         false => format!(

@@ -93,7 +93,7 @@ impl FaultyNode {
         let generated = &testbed.network.generated;
         let chain_config = ChainConfig {
             genesis: Arc::new(generated.genesis.clone()),
-            restart_history: Default::default(),
+            restarts: Default::default(),
             block_store: Default::default(),
             mempool: Default::default(),
         };

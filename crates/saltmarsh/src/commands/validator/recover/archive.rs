@@ -5,13 +5,13 @@
 use std::fmt;
 use std::sync::Arc;
 
-use anyhow::Result;
-use saltmarsh_engine::restart::RestartPlan;
+use anyhow::{Context, Result};
+use saltmarsh_engine::restart::{RestartPlan, StoppedValidator};
 use saltmarsh_node::{ArchiveConfig, ArchiveStore};
 use saltmarsh_storage::{
     ArchiveWindow, IndexWindow, Lookup, ObjectStore, list_archived_windows, read_archived_history,
 };
-use saltmarsh_types::{Header, ValidatorSet, VerifiedFinalization};
+use saltmarsh_types::{Header, VerifiedFinalization};
 
 use crate::output::format_timestamp;
 
@@ -46,17 +46,22 @@ impl fmt::Display for ArchiveStatus {
     }
 }
 
-/// Compares the archive at `config` with `plan`, which is of the epoch of `validators`.
+/// Compares the archive at `config` with `plan`, which `validator` has built.
 pub fn read_archive_status(
     config: &ArchiveConfig,
-    validators: &ValidatorSet,
+    validator: &StoppedValidator,
     plan: &RestartPlan,
 ) -> Result<ArchiveStatus> {
+    let validators = validator.validators();
     let objects: Arc<dyn ObjectStore> =
         Arc::new(ArchiveStore::open(config, validators.network_id())?);
     let restart = plan.header();
     // Unlike the listing of the root, this request has a short timeout.
     let history = read_archived_history(&*objects)?;
+    if !(validator.restart_history().records()).starts_with(history.records()) {
+        (validator.block_store().verify_restart_history(&history)?)
+            .context("its restart records are not those of this validator")?;
+    }
     let mut window = ArchiveWindow::open(
         objects.clone(),
         &history,

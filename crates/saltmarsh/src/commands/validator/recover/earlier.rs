@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use saltmarsh_engine::restart::{SignedRecords, StoppedValidator};
 use saltmarsh_node::{ArchiveStore, KeyDirectory, NodeConfig, store_restart_history};
+use saltmarsh_storage::RestartConfig;
 use saltmarsh_types::{Height, MAX_RESTART_HISTORY_BYTES, RestartRecord};
 
 use crate::files::decode_file;
@@ -38,8 +39,9 @@ pub fn adopt_records(
         .collect::<Result<_>>()?;
     let history = validator.assemble_earlier_restarts(&signed)?;
     let keys = KeyDirectory::new(&config.key_directory);
-    store_restart_history(&keys, &history, validator.validators())?;
-    print_records(history.records())?;
+    let restarts = RestartConfig::new(history, validator.validators());
+    store_restart_history(&keys, &restarts, validator.validators())?;
+    print_records(restarts.history.records())?;
     print_line!("Start the validator. The others obtain the records from it.")
 }
 
