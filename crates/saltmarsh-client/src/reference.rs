@@ -15,7 +15,15 @@ pub fn parse_reference(text: &str) -> Reference {
         return Reference(Uuid::nil());
     }
     let text = normalize_number(text);
-    Uuid::try_parse(text).map_or_else(|_| derive_reference(text), Reference)
+    let uuid_text = strip_final_zero(text).unwrap_or(text);
+    Uuid::try_parse(uuid_text).map_or_else(|_| derive_reference(text), Reference)
+}
+
+/// Returns the digits of `text` if it is a number of 32 digits with a final `.0`, which
+/// [`normalize_number`] keeps.
+fn strip_final_zero(text: &str) -> Option<&str> {
+    (text.strip_suffix(".0"))
+        .filter(|digits| digits.len() == 32 && digits.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 /// Whether `text` stands for the absence of a reference, as in ISO 20022.
@@ -29,13 +37,17 @@ fn derive_reference(text: &str) -> Reference {
     Reference(Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid())
 }
 
-/// If `reference` spells a number of 32 digits, returns the one that the SDKs of release 0.3.0 derived
-/// from that number with leading zeros.
-pub(crate) fn find_former_reference(reference: Reference) -> Option<Reference> {
+/// If `reference` spells a number of 32 digits, returns those that earlier releases derived from that
+/// number: up to 0.5.0 with a final `.0`, and in the SDKs of 0.3.0 with leading zeros.
+pub(crate) fn list_former_references(reference: Reference) -> Vec<Reference> {
     let mut buffer = Uuid::encode_buffer();
     let text = reference.0.simple().encode_lower(&mut buffer);
-    let is_number = text.bytes().all(|byte| byte.is_ascii_digit()) && !text.starts_with('0');
-    is_number.then(|| derive_reference(text))
+    if !text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Vec::new();
+    }
+    let mut references = vec![derive_reference(&format!("{text}.0"))];
+    references.extend((!text.starts_with('0')).then(|| derive_reference(text)));
+    references
 }
 
 /// Returns a spelling of `text` that does not change when a spreadsheet saves it again, as `007`

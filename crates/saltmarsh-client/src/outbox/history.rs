@@ -23,7 +23,7 @@ use super::imports::ImportDirectory;
 use super::payment::PaymentReceipt;
 use super::record::{GapScan, Metadata, Progress, Record, Rollback, Snapshot};
 use super::scan::Inventory;
-use crate::reference::find_former_reference;
+use crate::reference::list_former_references;
 
 /// Of a file in the [`ImportDirectory`] with final payments.
 pub(super) const PAYMENTS_EXTENSION: &str = "payments";
@@ -190,7 +190,9 @@ impl History {
     ) -> Result<Lookup, OutboxError> {
         let aliases = references.iter().enumerate();
         let (alias_indexes, aliases): (Vec<_>, Vec<_>) = aliases
-            .filter_map(|(index, &reference)| Some((index, find_former_reference(reference)?)))
+            .flat_map(|(index, &reference)| {
+                std::iter::repeat(index).zip(list_former_references(reference))
+            })
             .unzip();
         let keys = [references, &aliases].concat();
         let (view, snapshot) = loop {

@@ -156,3 +156,26 @@ async fn a_zero_padded_number_has_one_reference_and_finds_the_payment_of_the_old
     }
     assert_paid_amount(&network, 2);
 }
+
+#[tokio::test]
+async fn a_number_of_32_digits_loses_its_final_zero_and_finds_the_payment_that_kept_it() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, "host").await;
+    let [first, second] = ["1", "02"].map(|digits| digits.repeat(32 / digits.len()));
+    // Release 0.5.0 derived this UUID from `second` with a final `.0`.
+    for (paid_text, text) in [
+        (first.as_str(), &first),
+        ("f5047c7a-834b-828b-a267-62125bb2f066", &second),
+    ] {
+        let spellings = [paid_text, text, &format!("{text}.0")].map(parse_reference);
+        for (index, reference) in spellings.into_iter().enumerate() {
+            let payment = Payment {
+                reference,
+                ..build_payment(0)
+            };
+            let receipt = outbox.send_payment(payment).await.unwrap();
+            assert_eq!(receipt.is_repeated, index > 0, "{text}");
+        }
+    }
+    assert_paid_amount(&network, 2);
+}
