@@ -25,6 +25,7 @@ pub struct Mapping {
     /// By [`normalize_iban`].
     pub(crate) ibans: HashMap<String, AccountId>,
     /// By the agent's ID, a slash and the account's ID. Without an agent, only by the latter.
+    /// Either can have qualifiers, as in `BBBBFRPP;branch=2/55;type=SVGS`.
     pub(crate) other_accounts: HashMap<String, AccountId>,
     /// By [`normalize_agent_id`].
     pub(crate) agents: HashMap<String, AccountId>,
@@ -41,10 +42,13 @@ impl Mapping {
     }
 
     pub(crate) fn new(file: MappingFile) -> Result<Self> {
-        let normalize_other_id = |key: &str| match key.split_once('/') {
-            Some((agent, id)) if is_bic(agent) => format!("{}/{id}", normalize_agent_id(agent)),
-            _ => key.to_owned(),
-        };
+        let normalize_other_id =
+            |key: &str| match key.find(['/', ';']).map(|offset| key.split_at(offset)) {
+                Some((agent, rest)) if is_bic(agent) && rest.contains('/') => {
+                    normalize_agent_id(agent) + rest
+                }
+                _ => key.to_owned(),
+            };
         Ok(Self {
             duplicate_window_hours: file.duplicate_window_hours,
             ignored_elements: file.ignored_elements,

@@ -22,6 +22,9 @@ pub struct Candidate<'a> {
     pub reference: &'a Reference,
     /// Whether the run that has derived the reference has attempted this payment.
     pub is_rejected_in_source: bool,
+    /// Whether the row is copied from results, and its reference was attempted with another payee. An
+    /// export can have paid it to the new payee, under a reference that includes that account.
+    pub has_corrected_payee: bool,
 }
 
 impl Candidate<'_> {
@@ -43,7 +46,7 @@ impl Candidate<'_> {
     fn build_query(&self) -> ContentQuery {
         ContentQuery {
             content: self.build_payment().content(),
-            is_derived_only: self.find_source().is_none(),
+            is_derived_only: self.find_source().is_none() && !self.has_corrected_payee,
         }
     }
 }

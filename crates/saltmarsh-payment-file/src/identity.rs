@@ -6,9 +6,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
-use saltmarsh_client::outbox::{BatchTag, DERIVED_REFERENCE_MARKER};
+use saltmarsh_client::outbox::{BatchTag, DERIVED_REFERENCE_MARKER, Payment};
 use saltmarsh_crypto::{Hasher, hash_parts};
-use saltmarsh_types::{Digest, NetworkId, ParticipantId, Reference};
+use saltmarsh_types::{AccountId, Digest, NetworkId, ParticipantId, Reference};
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
@@ -28,6 +28,15 @@ pub fn get_reference_prefix(reference: Reference) -> ReferencePrefix {
 /// Returns the tag of the run that has derived `reference`.
 pub fn get_run_tag(reference: Reference) -> BatchTag {
     BatchTag(truncate_bytes(reference.0.as_bytes()))
+}
+
+/// Whether some run can have derived `reference`, for a row or for its registration.
+pub fn is_derived_reference(reference: Reference) -> bool {
+    Payment::new(reference, AccountId(0), AccountId(0), 0).has_derived_reference()
+}
+
+pub fn is_registration_reference(reference: Reference) -> bool {
+    is_derived_reference(reference) && reference.0.as_bytes()[PREFIX_BYTES..] == [0; 3]
 }
 
 /// Returns the tag of the registration that binds `run_tag` to `payments_digest`.
@@ -95,6 +104,7 @@ impl fmt::Display for RunId {
 
 /// What identifies a run and its rows on the chain.
 pub struct RunIdentity {
+    pub participant: ParticipantId,
     pub run_id: RunId,
     /// Derived reference 0.
     pub registration_reference: Reference,
@@ -148,6 +158,7 @@ impl RunIdentity {
             hasher.update(&time.latest_ms.to_be_bytes());
         }
         Ok(Self {
+            participant,
             run_id,
             registration_reference,
             payments_digest: hasher.finalize(),

@@ -10,13 +10,14 @@ use anyhow::{Context, Result};
 use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_client::TransferReceipt;
 use saltmarsh_client::outbox::BatchTag;
+use saltmarsh_types::ParticipantId;
 use tempfile::NamedTempFile;
 
-use crate::input::RESULTS_COLUMNS;
+use crate::input::{OPTIONAL_RESULTS_COLUMNS, RESULTS_COLUMNS, Row};
 use crate::row_state::RowState;
 use crate::rows::Rows;
 
-pub(crate) const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 /// Keeps any extension but `.csv`, so that `PAYMENTS.001` and `PAYMENTS.002` get distinct paths.
 pub(crate) fn replace_extension(input_path: &Path, extension: &str) -> PathBuf {
@@ -38,6 +39,13 @@ pub(crate) fn escape_formula(text: &str) -> Cow<'_, [u8]> {
         true => format!("'{text}").into_bytes().into(),
         false => text.as_bytes().into(),
     }
+}
+
+/// Removes the apostrophe that keeps a spreadsheet from evaluating a field of the results.
+pub(crate) fn unescape_formula(text: &str) -> &str {
+    (text.strip_prefix('\''))
+        .filter(|rest| rest.starts_with(FORMULA_PREFIXES))
+        .unwrap_or(text)
 }
 
 /// Formats a Unix time as RFC 3339 in UTC.
@@ -92,7 +100,21 @@ fn write_rows(output: impl Write, rows: &Rows<'_>, is_registered: bool) -> Resul
     });
     let source_names: Vec<_> = source_names.collect();
     let source_names = source_names.iter().map(String::as_str);
-    writer.finish_row(RESULTS_COLUMNS.into_iter().chain(source_names))?;
+    let optional_indexes = Vec::from_iter((0..OPTIONAL_RESULTS_COLUMNS.len()).filter(|&index| {
+        (file.rows.iter().zip(rows.list_states())).any(|(row, state)| {
+            list_optional_values(row, state, identity.participant)[index].is_some()
+        })
+    }));
+    let optional_names = optional_indexes
+        .iter()
+        .map(|&index| OPTIONAL_RESULTS_COLUMNS[index]);
+    writer.write_texts(
+        RESULTS_COLUMNS
+            .into_iter()
+            .chain(source_names)
+            .chain(optional_names),
+    )?;
+    writer.finish_row()?;
 
     let (run_id, run_tag) = (identity.run_id.as_str(), identity.run_tag());
     let no_batch = BatchFields::new(None, run_tag);
@@ -103,7 +125,9 @@ fn write_rows(output: impl Write, rows: &Rows<'_>, is_registered: bool) -> Resul
         {
             writer.write_values(&[line_number, &"skipped"])?;
             let fields = [""; 9].into_iter().chain([run_id, &no_batch.tag]);
-            writer.finish_row(fields.chain(file.list_skipped_fields(skipped_index)))?;
+            writer.write_texts(fields.chain(file.list_skipped_fields(skipped_index)))?;
+            writer.write_texts(optional_indexes.iter().map(|_| ""))?;
+            writer.finish_row()?;
         }
         anyhow::Ok(())
     };
@@ -135,10 +159,35 @@ fn write_rows(output: impl Write, rows: &Rows<'_>, is_registered: bool) -> Resul
             receipt.map_or(&"", |receipt| &receipt.index),
         ])?;
         let fields = [&batch.height, &batch.time, run_id, &batch.tag].into_iter();
-        writer.finish_row(fields.chain(file.list_source_fields(row_index)))?;
+        writer.write_texts(fields.chain(file.list_source_fields(row_index)))?;
+        let values = list_optional_values(row, state, identity.participant);
+        for &index in &optional_indexes {
+            writer.write_values(&[values[index].unwrap_or(&"")])?;
+        }
+        writer.finish_row()?;
     }
     write_skipped_rows(&mut writer, usize::MAX)?;
     Ok(writer.output.flush()?)
+}
+
+/// Returns the values under [`OPTIONAL_RESULTS_COLUMNS`]. The batch that accepted a hold can have
+/// another signer than `participant`.
+fn list_optional_values<'a>(
+    row: &'a Row,
+    state: &'a RowState,
+    participant: ParticipantId,
+) -> [Option<&'a dyn Display>; OPTIONAL_RESULTS_COLUMNS.len()] {
+    let options = &row.transfer.options;
+    let signer = state
+        .get_receipt()
+        .map(|receipt| &receipt.batch_key.participant);
+    [
+        options.original_reference.as_ref().map(|value| value as _),
+        options.message_digest.as_ref().map(|value| value as _),
+        signer
+            .filter(|&&signer| signer != participant)
+            .map(|value| value as _),
+    ]
 }
 
 #[derive(Default)]
@@ -182,7 +231,11 @@ impl<W: Write> RowWriter<W> {
         Ok(())
     }
 
-    fn finish_row<'a>(&mut self, fields: impl Iterator<Item = &'a str>) -> Result<()> {
-        Ok(self.output.write_record(fields.map(escape_formula))?)
+    fn write_texts<'a>(&mut self, mut fields: impl Iterator<Item = &'a str>) -> Result<()> {
+        Ok(fields.try_for_each(|field| self.output.write_field(escape_formula(field)))?)
+    }
+
+    fn finish_row(&mut self) -> Result<()> {
+        Ok(self.output.write_record(None::<&[u8]>)?)
     }
 }

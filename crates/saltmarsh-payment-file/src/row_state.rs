@@ -1,8 +1,8 @@
 //! A row's state, which is a function of the attempts that the chain has for its reference.
 
-use saltmarsh_client::TransferReceipt;
 use saltmarsh_client::outbox::{BatchTag, Payment, PaymentReceipt};
-use saltmarsh_types::BatchId;
+use saltmarsh_client::{HoldOutcome, TransferReceipt};
+use saltmarsh_types::{BatchId, TransferOptions};
 use serde::Serialize;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,10 +36,13 @@ impl RowState {
         let is_own =
             |found: &PaymentReceipt| found.payment == payment && found.batch_tag() == run_tag;
         if let Some(found) = attempts.iter().find(|found| found.is_settled()) {
-            return match (is_own(found), found.payment.is_same_payment(&payment)) {
+            // An export cannot state options, so its row matches a payment with any.
+            let is_equal = found.payment.is_same_payment(&payment)
+                || found.payment.with_options(TransferOptions::NONE) == payment;
+            return match (is_own(found), is_equal) {
                 (true, _) => Self::Settled(found.receipt),
-                (false, true) => Self::Duplicate(found.receipt),
-                (false, false) => Self::Conflict(found.receipt),
+                (false, true) => Self::Duplicate(get_settlement(found)),
+                (false, false) => Self::Conflict(get_settlement(found)),
             };
         }
         match attempts.iter().rfind(|found| is_own(found)) {
@@ -76,6 +79,14 @@ impl RowState {
             Self::Duplicate(_) => "duplicate",
             Self::Conflict(_) => "conflict",
         }
+    }
+}
+
+/// Returns the receipt that proves the payment of `found`, which has settled.
+pub(crate) fn get_settlement(found: &PaymentReceipt) -> TransferReceipt {
+    match found.hold_outcome {
+        Some(HoldOutcome::Accepted(acceptance)) => acceptance,
+        _ => found.receipt,
     }
 }
 

@@ -11,12 +11,13 @@ use saltmarsh_client::outbox::{
 };
 use saltmarsh_types::{BatchId, Reference};
 
+use crate::corrections::find_corrected_payments;
 use crate::duplicates::{self, Candidate};
 use crate::identity::{RunIdentity, get_run_tag};
 use crate::input::PaymentFile;
-use crate::row_state::RowState;
+use crate::row_state::{RowState, get_settlement};
 
-const REFERENCES_PER_LOOKUP: usize = 10_000;
+pub const REFERENCES_PER_LOOKUP: usize = 10_000;
 
 pub struct Rows<'a> {
     pub file: &'a PaymentFile,
@@ -27,6 +28,8 @@ pub struct Rows<'a> {
     retried_batch_ids: HashMap<usize, BatchId>,
     /// The indexes of the open rows for which [`Candidate::is_rejected_in_source`] holds.
     rejected_source_rows: HashSet<usize>,
+    /// Likewise for [`Candidate::has_corrected_payee`].
+    corrected_rows: HashSet<usize>,
 }
 
 impl<'a> Rows<'a> {
@@ -37,6 +40,7 @@ impl<'a> Rows<'a> {
             states: Vec::new(),
             retried_batch_ids: HashMap::new(),
             rejected_source_rows: HashSet::new(),
+            corrected_rows: HashSet::new(),
         }
     }
 
@@ -59,6 +63,7 @@ impl<'a> Rows<'a> {
             transfer: &self.file.rows[row_index].transfer,
             reference: &self.identity.references[row_index],
             is_rejected_in_source: self.rejected_source_rows.contains(&row_index),
+            has_corrected_payee: self.corrected_rows.contains(&row_index),
         };
         Vec::from_iter(self.list_open_rows().into_iter().map(build_candidate))
     }
@@ -114,6 +119,19 @@ impl<'a> Rows<'a> {
                 if state.is_open() && attempts.iter().any(is_by_source) {
                     self.rejected_source_rows.insert(row_index);
                 }
+                let has_other_payee = |found: &PaymentReceipt| found.payment.payee != payment.payee;
+                if self.file.is_from_results && attempts.iter().any(has_other_payee) {
+                    self.corrected_rows.insert(row_index);
+                }
+            }
+        }
+        if self.file.has_references_per_payee() {
+            let candidates = self.list_candidates();
+            for (row_index, found) in
+                find_corrected_payments(outbox, status, self.file, &candidates).await?
+            {
+                self.allocate_states();
+                self.states[row_index] = RowState::Duplicate(get_settlement(&found));
             }
         }
         Ok(has_attempts)

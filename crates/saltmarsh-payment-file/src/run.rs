@@ -213,9 +213,11 @@ impl<'a> Run<'a> {
         Err(RunError::Contention)
     }
 
-    /// All rows of a message have its digest, and so does the registration.
+    /// All rows of a message have its digest, and so does the registration. Rows from results can have
+    /// several, in any order.
     fn get_message_digest(&self) -> Option<Digest> {
-        self.rows.file.rows[0].transfer.options.message_digest
+        let rows = self.rows.file.rows.iter();
+        (rows.filter_map(|row| row.transfer.options.message_digest)).min_by_key(|digest| digest.0)
     }
 
     fn adopt_registration(&mut self, registration: PaymentReceipt) -> Result<()> {

@@ -4,11 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytes::Bytes;
+use saltmarsh_payment_file::input::MAX_INPUT_BYTES;
 use saltmarsh_types::{Digest, Reference, compute_message_digest, derive_message_salt};
 
 use crate::files::read_file;
-
-const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 #[derive(clap::Args, Default)]
 pub struct MessageArguments {
@@ -27,7 +26,7 @@ impl MessageArguments {
         };
         Ok(Some(Message {
             path: path.clone(),
-            contents: read_file(path, MAX_MESSAGE_BYTES)?,
+            contents: read_file(path, MAX_INPUT_BYTES)?,
             salt: self.message_salt,
         }))
     }

@@ -1,13 +1,13 @@
 //! Reads the headers and transactions of a message, and checks its counts and sums.
 
-use std::collections::HashMap;
 use std::sync::mpsc::Sender;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use saltmarsh_payment_file::input::{MAX_ROWS, Row};
 use saltmarsh_types::Reference;
 
 use super::layout::{check_child, check_children, check_code};
+use super::repetitions::RepetitionChecker;
 use super::transaction::{ID_COLUMNS, TransactionParser, list_ids};
 use super::xml::{Element, Start, XmlReader};
 
@@ -21,7 +21,7 @@ pub struct BodyParser<'a, ReportError> {
     /// By row index.
     pub ids: Vec<[String; ID_COLUMNS.len()]>,
     invalid_count: usize,
-    reference_lines: HashMap<Reference, usize>,
+    repetitions: RepetitionChecker,
     /// Sends the reference of `rows[0]` as soon as that row is parsed.
     first_reference_sender: Sender<Option<Reference>>,
 }
@@ -38,7 +38,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
             rows: Vec::new(),
             ids: Vec::new(),
             invalid_count: 0,
-            reference_lines: HashMap::new(),
+            repetitions: RepetitionChecker::default(),
             first_reference_sender,
         }
     }
@@ -153,21 +153,17 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
         line_number: usize,
     ) -> Result<()> {
         let (transfer, execution_time) = self.parser.parse_transaction(transaction, parent)?;
-        // A return has no UETR of its own, so only the original one reveals its repetition.
-        if let Some(uetr) = transfer.reference.or(transfer.options.original_reference)
-            && let Some(other_line) = self.reference_lines.insert(uetr, line_number)
-        {
-            bail!("UETR {uetr} is also in the transaction on line {other_line}");
-        }
-        if self.rows.is_empty() {
-            self.first_reference_sender.send(transfer.reference)?;
-        }
-        self.ids.push(list_ids(transaction).map(str::to_owned));
-        self.rows.push(Row {
+        let row = Row {
             line_number,
             transfer,
             execution_time,
-        });
+        };
+        self.repetitions.add_transaction(transaction, &row)?;
+        if self.rows.is_empty() {
+            self.first_reference_sender.send(row.transfer.reference)?;
+        }
+        self.ids.push(list_ids(transaction).map(str::to_owned));
+        self.rows.push(row);
         Ok(())
     }
 

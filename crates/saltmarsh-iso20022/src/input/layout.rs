@@ -29,6 +29,25 @@ pub struct Layout {
     pub chain_name: Option<&'static str>,
 }
 
+/// Those of `head.001`, and of the older header of SWIFT.
+#[rustfmt::skip]
+pub const APPLICATION_HEADER_CHILDREN: &[&str] = &[
+    "CharSet", "Fr", "To", "BizMsgIdr", "MsgDefIdr", "BizSvc", "MktPrctc", "CreDt", "BizPrcgDt",
+    "CpyDplct", "PssblDplct", "Prty", "Sgntr", "Rltd", "From", "SvcName", "MsgName", "MsgRef",
+    "CrDate", "Dup",
+];
+pub const PAYMENT_ID_CHILDREN: &[&str] = &["InstrId", "EndToEndId", "TxId", "UETR", "ClrSysRef"];
+pub const ACCOUNT_CHILDREN: &[&str] = &["Id", "Tp", "Ccy", "Nm", "Prxy"];
+pub const INSTITUTION_CHILDREN: &[&str] = &[
+    "BICFI",
+    "BIC",
+    "ClrSysMmbId",
+    "LEI",
+    "Nm",
+    "PstlAdr",
+    "Othr",
+];
+
 #[rustfmt::skip]
 pub const CHAIN_CHILDREN: &[&str] = &[
     "UltmtDbtr", "Dbtr", "DbtrAcct", "InitgPty", "DbtrAgt", "PrvsInstgAgt1", "PrvsInstgAgt1Acct",
@@ -155,7 +174,7 @@ pub fn check_code(element: &Element, path: &str, values: &[&str], mapping: &Mapp
     }
 }
 
-fn is_ignored(name: &str, mapping: &Mapping) -> bool {
+pub fn is_ignored(name: &str, mapping: &Mapping) -> bool {
     (mapping.ignored_elements.iter()).any(|ignored| ignored == name)
 }
 

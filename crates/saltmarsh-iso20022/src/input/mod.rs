@@ -3,6 +3,7 @@
 mod body;
 mod layout;
 mod parties;
+mod repetitions;
 #[cfg(test)]
 mod tests;
 mod transaction;
@@ -23,9 +24,9 @@ use uuid::Uuid;
 use crate::mapping::Mapping;
 use body::BodyParser;
 pub(crate) use layout::NAMESPACE_PREFIX;
-use layout::find_layout;
-use transaction::{ID_COLUMNS, TransactionParser};
-use xml::{Element, XmlReader};
+use layout::{APPLICATION_HEADER_CHILDREN, check_children, find_layout};
+use transaction::{ID_COLUMNS, TransactionParser, check_dates};
+use xml::{Element, XmlReader, decode_text};
 
 pub struct Message {
     pub header: MessageHeader,
@@ -107,11 +108,10 @@ fn read_message<'a, ReportError: FnMut(usize, anyhow::Error)>(
     report_error: ReportError,
     first_reference_sender: Sender<Option<Reference>>,
 ) -> Result<(MessageHeader, BodyParser<'a, ReportError>)> {
-    // Invalid bytes become U+FFFD, which no run ID, amount or key of a mapping has.
-    let text = UTF_8.decode(contents).0;
+    let text = decode_text(contents)?;
     let mut reader = XmlReader::new(&text);
     let read_documents = || {
-        let name = (find_document(&mut reader)?)
+        let name = (find_document(&mut reader, mapping, ledger)?)
             .context("the XML has no Document in an ISO 20022 namespace")?;
         let parser = TransactionParser {
             layout: find_layout(&name)?,
@@ -125,7 +125,7 @@ fn read_message<'a, ReportError: FnMut(usize, anyhow::Error)>(
         let id = header.get_element("MsgId")?.get_text()?.to_owned();
         reader.set_namespace(None);
         ensure!(
-            find_document(&mut reader)?.is_none(),
+            find_document(&mut reader, mapping, ledger)?.is_none(),
             "the file has more than one Document; pay each from its own file"
         );
         Ok((MessageHeader { id, name }, body))
@@ -137,7 +137,11 @@ fn read_message<'a, ReportError: FnMut(usize, anyhow::Error)>(
 }
 
 /// Passes through an envelope, which must have no values of its own, to the next `Document`, and returns the name of its message.
-fn find_document(reader: &mut XmlReader<'_>) -> Result<Option<String>> {
+fn find_document(
+    reader: &mut XmlReader<'_>,
+    mapping: &Mapping,
+    ledger: &LedgerFacts,
+) -> Result<Option<String>> {
     loop {
         let depth = reader.depth();
         let element = match reader.read_start()? {
@@ -152,18 +156,31 @@ fn find_document(reader: &mut XmlReader<'_>) -> Result<Option<String>> {
                 bail!("Document has the namespace {namespace:?}, which is not of ISO 20022")
             }
             (_, "AppHdr") => {
-                let namespace = namespace.to_owned();
-                reader.set_namespace(Some(&namespace));
-                let header = reader.read_subtree(element)?;
-                reader.set_namespace(None);
-                check_application_header(&header)?;
+                check_application_header(reader.read_subtree(element)?, mapping, ledger)?
             }
             _ => {}
         }
     }
 }
 
-fn check_application_header(header: &Element) -> Result<()> {
+/// Envelopes give the header and its children various namespaces, or none.
+fn check_application_header(
+    mut header: Element,
+    mapping: &Mapping,
+    ledger: &LedgerFacts,
+) -> Result<()> {
+    header.name = "AppHdr".into();
+    for child in &mut header.children {
+        child.name = child
+            .name
+            .rsplit('}')
+            .next()
+            .unwrap_or_default()
+            .to_owned()
+            .into();
+    }
+    check_children(&header, APPLICATION_HEADER_CHILDREN, mapping)?;
+    check_dates(&header, &["BizPrcgDt"], mapping, ledger)?;
     match header.find_text("CpyDplct")? {
         None | Some("DUPL") => Ok(()),
         Some(code) => {

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Result, bail, ensure};
 use saltmarsh_types::AccountId;
 
+use super::layout::{ACCOUNT_CHILDREN, INSTITUTION_CHILDREN, check_children};
 use super::xml::Element;
 use crate::mapping::{Mapping, normalize_agent_id, normalize_iban};
 
@@ -24,19 +25,19 @@ pub struct Party<'a> {
 impl Party<'_> {
     /// Returns the entry of the customer's account, or else that of the settling agent.
     pub fn resolve_account(&self, mapping: &Mapping, currency: &str) -> Result<AccountId> {
-        let own_ids = list_agent_ids(self.own_agent)?;
+        let own_ids = list_agent_ids(self.own_agent, mapping)?;
         let (table_name, table, keys) = self.list_account_keys(mapping, &own_ids)?;
         let agent = (self.settling_agent.or(self.intermediary)).or(self.own_agent);
-        let agent_ids = list_agent_ids(agent)?;
+        let agent_ids = list_agent_ids(agent, mapping)?;
         let is_own_agent = |ids: &[String]| ids.iter().any(|id| own_ids.contains(id));
-        if let Some(account) = find_entry(table, &keys)? {
+        if let Some(account) = find_account(table_name, table, &keys)? {
             // Another bank credits or debits that customer, so a direct transfer could repeat its entry.
             for other in [self.settling_agent, self.intermediary]
                 .into_iter()
                 .flatten()
             {
                 ensure!(
-                    is_own_agent(&list_agent_ids(Some(other))?),
+                    is_own_agent(&list_agent_ids(Some(other), mapping)?),
                     "{name}Acct is in the mapping, but the payment passes through {}, which differs from {name}Agt",
                     other.name,
                     name = self.name
@@ -70,21 +71,94 @@ impl Party<'_> {
     }
 
     /// Returns the name of the table for the customer's account, that table, and the account's keys.
+    /// The first key has everything that distinguishes the account, and the others omit a part.
     fn list_account_keys<'m>(
         &self,
         mapping: &'m Mapping,
         agent_ids: &[String],
     ) -> Result<(&'static str, &'m HashMap<String, AccountId>, Vec<String>)> {
+        if let Some(account) = self.account {
+            check_children(account, ACCOUNT_CHILDREN, mapping)?;
+            if let Some(id) = account.find_element("Id")? {
+                check_children(id, &["IBAN", "Othr"], mapping)?;
+            }
+        }
         let find_id = |path| (self.account).map_or(Ok(None), |account| account.find_text(path));
         // Different banks use the same account numbers.
         let keys = match (find_id("Id/IBAN")?, find_id("Id/Othr/Id")?) {
             (Some(_), Some(_)) => bail!("{}Acct has both IBAN and Othr", self.name),
             (Some(iban), None) => return Ok(("ibans", &mapping.ibans, vec![normalize_iban(iban)])),
-            (None, Some(id)) if agent_ids.is_empty() => vec![id.to_owned()],
-            (None, Some(id)) => (agent_ids.iter().map(|agent| format!("{agent}/{id}"))).collect(),
+            (None, Some(id)) => self.list_other_keys(id, agent_ids)?,
             (None, None) => Vec::new(),
         };
         Ok(("other_accounts", &mapping.other_accounts, keys))
+    }
+
+    /// Returns the keys of the account with the number `id`.
+    fn list_other_keys(&self, id: &str, agent_ids: &[String]) -> Result<Vec<String>> {
+        let mut prefixes = Vec::from_iter(agent_ids.iter().map(|agent| format!("{agent}/")));
+        if agent_ids.is_empty() {
+            let name = find_first_text(self.own_agent, &["FinInstnId/Nm"])?;
+            prefixes.extend(name.map(|name| format!("name={name}/")));
+            prefixes.push(String::new());
+        }
+        let branch_paths = [
+            "BrnchId/Id",
+            "BrnchId/LEI",
+            "BrnchId/Nm",
+            "BrnchId/PstlAdr/TwnNm",
+        ];
+        if let Some(branch) = find_first_text(self.own_agent, &branch_paths)? {
+            let agent = prefixes[0].strip_suffix('/').unwrap_or_default();
+            prefixes.insert(0, format!("{agent};branch={branch}/"));
+        }
+        let mut qualified_id = id.to_owned();
+        for (name, paths, default) in [
+            (
+                "scheme",
+                &["Id/Othr/SchmeNm/Cd", "Id/Othr/SchmeNm/Prtry"][..],
+                "BBAN",
+            ),
+            ("issuer", &["Id/Othr/Issr"], ""),
+            ("type", &["Tp/Cd", "Tp/Prtry"], "CACC"),
+        ] {
+            if let Some(value) =
+                find_first_text(self.account, paths)?.filter(|&value| value != default)
+            {
+                qualified_id += &format!(";{name}={value}");
+            }
+        }
+        let ids = [qualified_id.as_str(), id];
+        let ids = &ids[..if qualified_id == id { 1 } else { 2 }];
+        let keys = ids
+            .iter()
+            .flat_map(|id| prefixes.iter().map(move |prefix| format!("{prefix}{id}")));
+        Ok(keys.collect())
+    }
+}
+
+fn find_first_text<'a>(element: Option<&'a Element>, paths: &[&str]) -> Result<Option<&'a str>> {
+    (paths.iter())
+        .find_map(|path| element?.find_text(path).transpose())
+        .transpose()
+}
+
+/// Returns the entry of the first of `keys`. Without it, the entry of another key can be that of this
+/// account or of another customer's, so neither that entry nor the bank's may be paid.
+fn find_account(
+    table_name: &str,
+    table: &HashMap<String, AccountId>,
+    keys: &[String],
+) -> Result<Option<AccountId>> {
+    match keys.iter().position(|key| table.contains_key(key)) {
+        None => Ok(None),
+        Some(0) => Ok(Some(table[&keys[0]])),
+        Some(index) => bail!(
+            "the entry {:?} can be that of another account with this number; --mapping needs {:?} under [{table_name}], \
+             or the other account under its full key",
+            keys[index],
+            keys[0]
+        ),
     }
 }
 
@@ -99,21 +173,27 @@ fn find_entry(table: &HashMap<String, AccountId>, keys: &[String]) -> Result<Opt
     Ok(first)
 }
 
-fn list_agent_ids(agent: Option<&Element>) -> Result<Vec<String>> {
+pub fn is_same_agent(first: &Element, second: &Element, mapping: &Mapping) -> Result<bool> {
+    let [first_ids, second_ids] = [first, second].map(|agent| list_agent_ids(Some(agent), mapping));
+    let (first_ids, second_ids) = (first_ids?, second_ids?);
+    Ok(first_ids == second_ids || first_ids.iter().any(|id| second_ids.contains(id)))
+}
+
+/// The IDs are in order from the most specific: a sort code can name one branch of a BIC.
+fn list_agent_ids(agent: Option<&Element>, mapping: &Mapping) -> Result<Vec<String>> {
     let Some(agent) = agent else {
         return Ok(Vec::new());
     };
+    check_children(agent, &["FinInstnId", "BrnchId"], mapping)?;
     let institution = agent.get_element("FinInstnId")?;
+    check_children(institution, INSTITUTION_CHILDREN, mapping)?;
     let mut ids = Vec::new();
-    for path in ["BICFI", "BIC"] {
-        ids.extend(institution.find_text(path)?.map(normalize_agent_id));
-    }
     if let Some(member) = institution.find_element("ClrSysMmbId")? {
         let id = member.get_element("MmbId")?.get_text()?;
-        let system = (member.find_text("ClrSysId/Cd")?).or(member.find_text("ClrSysId/Prtry")?);
+        let system = find_first_text(Some(member), &["ClrSysId/Cd", "ClrSysId/Prtry"])?;
         ids.push(system.map_or_else(|| normalize_agent_id(id), |system| format!("{system}:{id}")));
     }
-    for path in ["LEI", "Othr/Id"] {
+    for path in ["Othr/Id", "BICFI", "BIC", "LEI"] {
         ids.extend(institution.find_text(path)?.map(normalize_agent_id));
     }
     ids.retain(|id| !saltmarsh_client::is_placeholder_reference(id));

@@ -1,3 +1,5 @@
+mod ambiguity;
+
 use proptest::prelude::*;
 use saltmarsh_types::AccountId;
 

@@ -4,10 +4,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use saltmarsh_payment_file::input::{
     AmountFormat, LedgerFacts, TimeRange, check_reference, parse_execution_date,
 };
+use saltmarsh_payment_file::is_derived_reference;
 use saltmarsh_types::{Reference, Transfer, TransferOptions};
 
-use super::layout::{CHAIN_CHILDREN, Layout, check_children};
-use super::parties::Party;
+use super::layout::{CHAIN_CHILDREN, Layout, PAYMENT_ID_CHILDREN, check_children, is_ignored};
+use super::parties::{Party, is_same_agent};
 use super::xml::Element;
 use crate::mapping::Mapping;
 
@@ -39,43 +40,25 @@ impl TransactionParser<'_> {
             "Amt has EqvtAmt, but the network converts no currency"
         );
         let amount = self.parse_amount(transaction.get_element(layout.amount_path)?)?;
-        let chain = match layout.chain_name {
-            Some(name) => transaction.find_element(name)?,
-            None => Some(transaction),
-        };
-        if let (Some(chain), Some(_)) = (chain, layout.chain_name) {
-            check_children(chain, CHAIN_CHILDREN, mapping)?;
+        if let Some(ids) = transaction.find_element("PmtId")? {
+            check_children(ids, PAYMENT_ID_CHILDREN, mapping)?;
         }
-        let find_in_chain = |name: &str| match chain {
-            Some(chain) => find_inherited(chain, parent, name),
-            None => Ok(None),
-        };
-        let build_party = |name: &'static str, agent_name, intermediary| {
-            // In a return, the party itself can be a bank.
-            let own_agent = find_in_chain(&format!("{name}Agt"))?;
-            anyhow::Ok(Party {
-                name,
-                account: find_in_chain(&format!("{name}Acct"))?,
-                own_agent: own_agent.or(find_in_chain(&format!("{name}/Agt"))?),
-                settling_agent: find_inherited(transaction, parent, agent_name)?,
-                intermediary,
-            })
-        };
-        let previous_agent = find_in_chain("PrvsInstgAgt1")?.or(find_in_chain("PrvsInstgAgt")?);
-        let debtor = build_party("Dbtr", "InstgAgt", None)?;
-        ensure!(
-            previous_agent.is_none() || debtor.settling_agent.is_some(),
-            "the payment has passed through PrvsInstgAgt1, but no InstgAgt names its payer"
-        );
-        let creditor = build_party("Cdtr", "InstdAgt", find_in_chain("IntrmyAgt1")?)?;
+        let time_paths = ["SttlmTmIndctn/DbtDtTm", "SttlmTmIndctn/CdtDtTm"];
+        check_dates(transaction, &time_paths, mapping, self.ledger)?;
+        let [debtor, creditor] = self.find_parties(transaction, parent)?;
         let [payer, payee] =
             [debtor, creditor].map(|party| party.resolve_account(mapping, self.format.currency));
         let (payer, payee) = match (payer, payee) {
             (Err(first), Err(second)) => return Err(anyhow!("{first}; {second}")),
             (payer, payee) => (payer?, payee?),
         };
+        let reference = parse_uetr(transaction, "PmtId/UETR")?;
+        ensure!(
+            !reference.is_some_and(is_derived_reference),
+            "PmtId/UETR has the form that is reserved for the references of a run; use a UUID of version 4"
+        );
         let transfer = Transfer {
-            reference: parse_uetr(transaction, "PmtId/UETR")?,
+            reference,
             ..Transfer::new(
                 self.ledger.check_payer(payer)?,
                 self.ledger.check_account("payee", payee)?,
@@ -89,10 +72,90 @@ impl TransactionParser<'_> {
         let mut execution_time = TimeRange::default();
         for element in [transaction, parent] {
             if let Some(date) = element.find_element(layout.date_name)? {
-                execution_time = execution_time.max(self.parse_date(date)?);
+                execution_time = execution_time.max(parse_date(date, self.ledger)?);
             }
         }
         Ok((transfer.with_options(options), execution_time))
+    }
+
+    /// Returns the debtor and the creditor.
+    fn find_parties<'e>(
+        &self,
+        transaction: &'e Element<'e>,
+        parent: &'e Element<'e>,
+    ) -> Result<[Party<'e>; 2]> {
+        let (layout, mapping) = (self.layout, self.mapping);
+        let (chain, original) = match layout.chain_name {
+            Some(name) => (
+                transaction.find_element(name)?,
+                transaction.find_element("OrgnlTxRef")?,
+            ),
+            None => (Some(transaction), None),
+        };
+        if let (Some(chain), Some(_)) = (chain, layout.chain_name) {
+            check_children(chain, CHAIN_CHILDREN, mapping)?;
+        }
+        let find_in_chain = |name: &str| match chain {
+            Some(chain) => find_inherited(chain, parent, name),
+            None => Ok(None),
+        };
+        let build_party = |name: &'static str, original_name, agent_name, intermediary| {
+            // In a return, the party itself can be a bank.
+            let bank = find_in_chain(&format!("{name}/Agt"))?;
+            let [settling_agent, group_agent] =
+                [transaction, parent].map(|element| element.find_element(agent_name));
+            let (settling_agent, group_agent) = (settling_agent?, group_agent?);
+            if let (Some(first), Some(second)) = (settling_agent, group_agent) {
+                ensure!(
+                    is_same_agent(first, second, mapping)?,
+                    "{agent_name} differs from that of GrpHdr"
+                );
+            }
+            let party = Party {
+                name,
+                account: find_in_chain(&format!("{name}Acct"))?,
+                own_agent: find_in_chain(&format!("{name}Agt"))?.or(bank),
+                settling_agent: settling_agent.or(group_agent),
+                intermediary,
+            };
+            // A return moves the funds back between the accounts of the original payment.
+            if let Some(original) = original.filter(|_| party.account.is_none() && bank.is_none())
+                && let Some(account) = original.find_element(&format!("{original_name}Acct"))?
+            {
+                let agent = original.find_element(&format!("{original_name}Agt"))?;
+                return Ok(Party {
+                    account: Some(account),
+                    own_agent: agent.or(party.own_agent),
+                    intermediary: party.intermediary.or(party.own_agent),
+                    ..party
+                });
+            }
+            anyhow::Ok(party)
+        };
+        let find_prefixed = |prefix| {
+            let children = chain.iter().flat_map(|chain| &chain.children);
+            children
+                .map(|child| &child.name)
+                .find(|name| name.starts_with(prefix))
+        };
+        let debtor = build_party("Dbtr", "Cdtr", "InstgAgt", None)?;
+        if let Some(name) = find_prefixed("PrvsInstgAgt") {
+            ensure!(
+                debtor.settling_agent.is_some(),
+                "the payment has passed through {name}, but no InstgAgt names its payer"
+            );
+        }
+        let intermediary = find_in_chain("IntrmyAgt1")?;
+        if let Some(name) = find_prefixed("IntrmyAgt") {
+            ensure!(
+                intermediary.is_some(),
+                "the payment has {name}, but no IntrmyAgt1"
+            );
+        }
+        Ok([
+            debtor,
+            build_party("Cdtr", "Dbtr", "InstdAgt", intermediary)?,
+        ])
     }
 
     /// Returns the minor units of an element with the attribute `Ccy`.
@@ -120,24 +183,41 @@ impl TransactionParser<'_> {
         (self.format.parse_amount(&format!("0{integer}.{fraction}0")))
             .map_err(|reason| anyhow!("{name} {text:?} {reason}"))
     }
+}
 
-    fn parse_date(&self, element: &Element) -> Result<TimeRange> {
-        let name = &element.name;
-        let text = match element.children.as_slice() {
-            [choice] if matches!(&*choice.name, "Dt" | "DtTm") => choice.get_text()?,
-            _ => element.get_text()?,
-        };
-        let (date, rest) = (text.split_at_checked("2027-01-31".len()))
-            .filter(|(date, _)| date.parse::<jiff::civil::Date>().is_ok())
-            .with_context(|| format!("{name} {text:?} is not a date such as 2027-01-31"))?;
-        // A date can have an offset, and then begins at that zone's midnight.
-        let time = match rest.starts_with('T') {
-            true => text.to_owned(),
-            false => format!("{date}T00:00:00{rest}"),
-        };
-        parse_execution_date(&time, None, self.ledger.time)
-            .map_err(|reason| anyhow!("{name} {text:?} {reason}"))
+fn parse_date(element: &Element, ledger: &LedgerFacts) -> Result<TimeRange> {
+    let name = &element.name;
+    let text = match element.children.as_slice() {
+        [choice] if matches!(&*choice.name, "Dt" | "DtTm") => choice.get_text()?,
+        _ => element.get_text()?,
+    };
+    let (date, rest) = (text.split_at_checked("2027-01-31".len()))
+        .filter(|(date, _)| date.parse::<jiff::civil::Date>().is_ok())
+        .with_context(|| format!("{name} {text:?} is not a date such as 2027-01-31"))?;
+    // A date can have an offset, and then begins at that zone's midnight.
+    let time = match rest.starts_with('T') {
+        true => text.to_owned(),
+        false => format!("{date}T00:00:00{rest}"),
+    };
+    parse_execution_date(&time, None, ledger.time)
+        .map_err(|reason| anyhow!("{name} {text:?} {reason}"))
+}
+
+/// Fails if a time at one of `paths` has not begun, unless the mapping ignores it.
+pub fn check_dates(
+    element: &Element,
+    paths: &[&str],
+    mapping: &Mapping,
+    ledger: &LedgerFacts,
+) -> Result<()> {
+    for path in paths {
+        if let Some(date) = element.find_element(path)?
+            && !is_ignored(&date.name, mapping)
+        {
+            parse_date(date, ledger)?;
+        }
     }
+    Ok(())
 }
 
 /// Returns the values of [`ID_COLUMNS`].

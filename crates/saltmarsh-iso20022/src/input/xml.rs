@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use encoding_rs::{Encoding, UTF_8};
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesStart, Event};
 use quick_xml::name::ResolveResult;
@@ -13,7 +14,41 @@ const MAX_TAG_BYTES: usize = 4096;
 /// The limit of one header or transaction, with all of its descendants.
 const MAX_SUBTREE_BYTES: u64 = 1 << 20;
 
-#[derive(Debug, Default)]
+/// Decodes `contents` as its byte order mark or its declaration states, or else as UTF-8.
+pub fn decode_text(contents: &[u8]) -> Result<Cow<'_, str>> {
+    let (encoding, bytes) = match Encoding::for_bom(contents) {
+        Some((encoding, length)) => (encoding, &contents[length..]),
+        None if contents.is_ascii() => (UTF_8, contents),
+        None => (find_declared_encoding(contents)?, contents),
+    };
+    (encoding.decode_without_bom_handling_and_without_replacement(bytes)).with_context(|| {
+        format!(
+            "the XML is not valid {}; declare its encoding, or save it as UTF-8",
+            encoding.name()
+        )
+    })
+}
+
+/// `contents` is not ASCII, and has no byte order mark.
+fn find_declared_encoding(contents: &[u8]) -> Result<&'static Encoding> {
+    let start = String::from_utf8_lossy(&contents[..contents.len().min(MAX_TAG_BYTES)]);
+    let label = match NsReader::from_str(start.trim_start()).read_event() {
+        Ok(Event::Decl(declaration)) => declaration.encoding().transpose()?.map(Cow::into_owned),
+        _ => None,
+    };
+    let label = label.as_deref().unwrap_or("UTF-8");
+    // UTF-16 needs a byte order mark, so `output_encoding` replaces that label with UTF-8.
+    let encoding = Encoding::for_label_no_replacement(label.as_bytes())
+        .with_context(|| format!("the XML has the unknown encoding {label:?}; save it as UTF-8"))?
+        .output_encoding();
+    ensure!(
+        encoding == UTF_8 || str::from_utf8(contents).is_err(),
+        "the XML declares the encoding {label:?}, but is also valid UTF-8; correct the declaration"
+    );
+    Ok(encoding)
+}
+
+#[derive(Debug, Default, Hash)]
 pub struct Element<'a> {
     /// The local name. Outside the namespace of the message, `{NAMESPACE}` precedes it.
     pub name: Cow<'a, str>,

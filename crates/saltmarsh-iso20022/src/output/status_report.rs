@@ -7,7 +7,7 @@ use saltmarsh_payment_file::input::PaymentFile;
 use saltmarsh_payment_file::{RowState, Run, format_timestamp};
 use saltmarsh_types::Outcome;
 
-use super::xml::{XmlWriter, is_uetr};
+use super::xml::{XmlWriter, is_uetr, shorten_id};
 use crate::input::MessageHeader;
 
 /// `header` is that of the message from which `file` was parsed, or `None` for a CSV file.
@@ -22,7 +22,7 @@ pub fn write_status_report(
         (&header.id, &header.name)
     });
     xml.write_parent("OrgnlGrpInfAndSts", |xml| {
-        xml.write_id("OrgnlMsgId", id)?;
+        xml.write_id("OrgnlMsgId", &shorten_id(id, run.identity().run_tag()))?;
         xml.write_value("OrgnlMsgNmId", name)?;
         xml.write_value("OrgnlNbOfTxs", file.rows.len())
     })?;
@@ -32,8 +32,9 @@ pub fn write_status_report(
                 Some(_) => {
                     xml.write_value("StsId", row_index + 1)?;
                     let names = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId"].into_iter();
-                    (names.zip(file.list_source_fields(row_index)))
-                        .try_for_each(|(name, id)| xml.write_id(name, id))?;
+                    (names.zip(file.list_source_fields(row_index))).try_for_each(
+                        |(name, id)| xml.write_id(name, &shorten_id(id, row_index + 1)),
+                    )?;
                 }
                 None => xml.write_value("StsId", row.line_number)?,
             }

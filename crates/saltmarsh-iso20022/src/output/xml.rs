@@ -1,5 +1,6 @@
 //! Writes the elements that all reports share. Paths have names that are separated by slashes.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Write;
 
@@ -108,6 +109,18 @@ impl<W: Write> XmlWriter<W> {
         let mut tags = path.rsplit('/').map(BytesEnd::new);
         Ok(tags.try_for_each(|tag| self.writer.write_event(Event::End(tag)))?)
     }
+}
+
+/// Replaces the end of an `id` that is too long with `suffix`, which keeps it distinct from other IDs.
+pub fn shorten_id(id: &str, suffix: impl Display) -> Cow<'_, str> {
+    if id.chars().count() <= MAX_ID_CHARACTERS {
+        return id.into();
+    }
+    let suffix = format!("~{suffix}");
+    (id.chars()
+        .take(MAX_ID_CHARACTERS - suffix.len())
+        .chain(suffix.chars()))
+    .collect()
 }
 
 /// The schemas accept only a UUID of version 4 as a UETR.

@@ -214,7 +214,8 @@ fn split_decimal(number: &str, separator: DecimalSeparator) -> Option<(&str, &st
         .next()
         .is_some_and(|group| is_digits(group) && group.len() <= 3 && !group.starts_with('0'))
         && groups.all(|group| is_digits(group) && group.len() == 3);
-    (is_grouped || is_digits(integer)).then_some((integer, fraction))
+    let is_fraction = integer.is_empty() && !fraction.is_empty();
+    (is_grouped || is_digits(integer) || is_fraction).then_some((integer, fraction))
 }
 
 pub fn is_digits(text: &str) -> bool {

@@ -28,6 +28,10 @@ pub const RESULTS_COLUMNS: [&str; 13] = [
     "run_id",
     "run_tag",
 ];
+/// The last columns of a results file. It has each one only if a row needs it.
+pub const OPTIONAL_RESULTS_COLUMNS: [&str; 3] =
+    ["original_reference", "message_digest", "participant"];
+const REFERENCE_PAYEE_COLUMN: &str = "reference_payee";
 const MAX_COLUMNS: usize = 64;
 const REQUIRED_ROLES: [Role; 3] = [Role::Payer, Role::Payee, Role::Amount];
 
@@ -178,7 +182,10 @@ fn get_results_role(normalized_name: &str) -> Role {
     match normalized_name {
         "PAYER" => Role::Payer,
         "PAYEE" => Role::Payee,
-        "PAYEEINSTITUTION" => Role::PayeeInstitution,
+        name if is_institution_column(name) => Role::PayeeInstitution,
+        "ORIGINALREFERENCE" => Role::OriginalReference,
+        "MESSAGEDIGEST" => Role::MessageDigest,
+        "REFERENCEPAYEE" => Role::ReferencePayee,
         "AMOUNTMINORUNITS" => Role::Amount,
         "REFERENCE" => Role::Reference,
         "STATUS" => Role::Condition(Condition {
@@ -191,7 +198,14 @@ fn get_results_role(normalized_name: &str) -> Role {
 
 fn is_results_column(name: &str) -> bool {
     let name = normalize_name(name);
-    (RESULTS_COLUMNS.iter()).any(|column| normalize_name(column) == name)
+    let mut columns = RESULTS_COLUMNS.iter().chain(&OPTIONAL_RESULTS_COLUMNS);
+    columns.any(|column| normalize_name(column) == name)
+}
+
+/// In results, a number distinguishes several such columns.
+fn is_institution_column(normalized_name: &str) -> bool {
+    normalized_name.trim_end_matches(|character: char| character.is_ascii_digit())
+        == "PAYEEINSTITUTION"
 }
 
 /// Whether the column with `index` has a reference that is not a UUID.
@@ -238,6 +252,8 @@ pub struct Columns {
     pub requires_uuids: bool,
     /// The columns that are copied to the results.
     pub source_indexes: Vec<usize>,
+    /// The columns whose values are appended to the reference, in that order.
+    pub part_indexes: Vec<usize>,
 }
 
 impl Columns {
@@ -293,10 +309,17 @@ impl Columns {
             Role::Reference => has_reference_parts || contains_text(table, index),
             _ => true,
         };
+        let payee_index = find_column(Role::Payee)?.context("the header has no payee column")?;
+        let mut source_indexes = Vec::from_iter((0..roles.len()).filter(is_source));
+        source_indexes.extend(mapping.references_per_payee.then_some(payee_index));
+        let mut part_indexes = list_indexes(Role::ReferencePart);
+        // A reference must not depend on the order of the columns.
+        part_indexes.sort_by_key(|&index| normalize_name(&keys[index]));
+        part_indexes.extend(mapping.references_per_payee.then_some(payee_index));
         Ok(Self {
             amount_index: find_column(Role::Amount)?.context("the header has no amount column")?,
             payer_index: find_column(Role::Payer)?.context("the header has no payer column")?,
-            payee_index: find_column(Role::Payee)?.context("the header has no payee column")?,
+            payee_index,
             reference_index,
             run_id_index: find_column(Role::RunId)?,
             requires_uuids: reference_index
@@ -304,11 +327,43 @@ impl Columns {
                 .is_some_and(|name| {
                     name != "ENDTOENDID" && !resolver.mapped_roles.contains_key(&name)
                 }),
-            source_indexes: (0..roles.len()).filter(is_source).collect(),
+            source_indexes,
+            part_indexes,
             header: table.record.clone(),
             keys,
             roles,
         })
+    }
+
+    /// Returns the names of [`Self::source_indexes`] in the results. With `--from-results`, a column gets
+    /// its role from that name alone, so it must have a reserved one exactly if it has that role.
+    pub fn list_source_names(&self) -> Vec<String> {
+        let mut institution_count = 0;
+        let get_name = |&index: &usize| {
+            let name = self.header[index].trim();
+            let normalized_name = normalize_name(name);
+            match self.roles[index] {
+                Role::PayeeInstitution => {
+                    institution_count += 1;
+                    match institution_count {
+                        1 if normalized_name == "PAYEEINSTITUTION" => name.into(),
+                        1 => "payee_institution".into(),
+                        number => format!("payee_institution_{number}"),
+                    }
+                }
+                Role::Payee | Role::ReferencePayee => REFERENCE_PAYEE_COLUMN.into(),
+                _ if is_institution_column(&normalized_name)
+                    || (OPTIONAL_RESULTS_COLUMNS
+                        .iter()
+                        .chain([&REFERENCE_PAYEE_COLUMN]))
+                    .any(|column| normalize_name(column) == normalized_name) =>
+                {
+                    format!("input_{name}")
+                }
+                _ => name.into(),
+            }
+        };
+        self.source_indexes.iter().map(get_name).collect()
     }
 
     /// Returns the names in the header of the columns with `indexes`.

@@ -50,12 +50,13 @@ impl PaymentFile {
         let has_total = self.has_own_total || expected.total.is_some();
         match &self.truncation {
             Some(truncation) if !(truncation.is_only_amount && has_total) => bail!(
-                "{}. If the file is complete, add the line break, or pass {}",
+                "{}. If the file is complete, add the line break, or pass {} {}",
                 truncation.evidence,
                 match truncation.is_only_amount {
                     true => "--expect-total or --expect-digest",
                     false => "--expect-digest",
-                }
+                },
+                self.compute_digest()
             ),
             _ if has_total => Ok(ControlTotal::Verified),
             _ => Ok(ControlTotal::Missing),

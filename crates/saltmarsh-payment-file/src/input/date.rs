@@ -3,26 +3,29 @@
 
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan};
+use jiff::{SignedDuration, Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
 
 use super::amount::is_digits;
 
-/// The prefixes of each month's name in English, German, French, Spanish, Italian and Dutch.
+/// Each month's names in English, German, French, Spanish, Italian, Dutch, Portuguese and the
+/// Scandinavian languages. Names in other languages can start like another month's.
 const MONTHS: [&str; 12] = [
-    "JAN ENE GEN",
-    "FEB FÉV",
-    "MAR MÄR MRZ MRT MAA",
-    "APR AVR ABR",
-    "MAY MAI MAG MEI",
-    "JUN JUIN GIU",
-    "JUL JUIL LUG",
-    "AUG AOÛ AGO",
-    "SEP SET",
-    "OCT OKT OTT",
-    "NOV",
-    "DEC DEZ DÉC DIC",
+    "JANUARY JÄNNER JANVIER ENERO GENNAIO JANUARI JANEIRO",
+    "FEBRUARY FÉVRIER FEVRIER FEBRERO FEBBRAIO FEBRUARI FEVEREIRO",
+    "MARCH MÄRZ MAERZ MRZ MARS MARZO MAART MRT MARÇO MARTS",
+    "APRILE AVRIL ABRIL",
+    "MAYO MAIO MAGGIO MEI MAJ",
+    "JUNE JUNIO JUIN GIUGNO JUNHO",
+    "JULY JULIO JUILLET LUGLIO JULHO",
+    "AUGUSTUS AOÛT AOUT AGOSTO AUGUSTI",
+    "SEPTEMBER SEPTEMBRE SEPTIEMBRE SETTEMBRE SETEMBRO SETIEMBRE",
+    "OCTOBER OKTOBER OCTOBRE OCTUBRE OTTOBRE OUTUBRO",
+    "NOVEMBER NOVEMBRE NOVIEMBRE NOVEMBRO",
+    "DECEMBER DEZEMBER DÉCEMBRE DECEMBRE DICIEMBRE DICEMBRE DEZEMBRO DESEMBER",
 ];
+/// How far ahead a date is always taken to be a possible due date.
+const PLANNING_PERIOD: SignedDuration = SignedDuration::from_hours(183 * 24);
 
 /// The earliest and the latest Unix time that an execution date can mean, or 0 without a date.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,13 +67,39 @@ impl DateOrder {
     }
 }
 
-/// Returns the earliest and the latest time that `text` can mean.
-pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timestamp, Timestamp)> {
-    let convert_range = |time| convert_to_timestamp(time).map(|timestamp| (timestamp, timestamp));
+/// The times that the text of a date can mean.
+#[derive(Clone, Copy)]
+pub struct Readings {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+    /// The reading of `08.01.27` or `08-Jan-27` as a day of 2008, which is less common.
+    year_first: Option<Timestamp>,
+}
+
+impl Readings {
+    fn from_timestamp(timestamp: Timestamp) -> Self {
+        Self {
+            earliest: timestamp,
+            latest: timestamp,
+            year_first: None,
+        }
+    }
+
+    /// Returns a reading after `now`. The less common one counts if it is within [`PLANNING_PERIOD`],
+    /// or nearer than the others. Otherwise every date from the 28th of a month would be ambiguous.
+    pub fn find_future_time(&self, now: Timestamp) -> Option<Timestamp> {
+        let max_delay = now.duration_since(self.latest).max(PLANNING_PERIOD);
+        let year_first = (self.year_first).filter(|time| time.duration_since(now) <= max_delay);
+        year_first.max(Some(self.latest)).filter(|&time| time > now)
+    }
+}
+
+pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<Readings> {
+    let convert_range = |time| convert_to_timestamp(time).map(Readings::from_timestamp);
     if text.get(4..5) == Some("-") {
         // Only text that is longer than a date can have an offset.
         if let Some(Ok(timestamp)) = (text.len() > "2027-01-31".len()).then(|| text.parse()) {
-            return Some((timestamp, timestamp));
+            return Some(Readings::from_timestamp(timestamp));
         }
         // A civil time discards the name of a time zone.
         if let Ok(time) = text.parse()
@@ -80,7 +109,7 @@ pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timesta
         }
     }
     let digits = Some(text.strip_suffix(".0").unwrap_or(text)).filter(|text| is_digits(text));
-    let (dates, time) = match digits {
+    let (dates, time, is_day_first) = match digits {
         // Six digits whose leading zero a spreadsheet removed, or else its serial number of a date.
         // No serial number from 2019 to 2036 has the first interpretation.
         Some(digits) if digits.len() == 5 => {
@@ -91,6 +120,7 @@ pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timesta
         Some(digits) if matches!(digits.len(), 6 | 8) => (
             DateOrder::ALL.map(|order| order.parse_digits(digits)),
             Time::midnight(),
+            false,
         ),
         _ => parse_separated_date(text, order)?,
     };
@@ -98,16 +128,31 @@ pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timesta
     let has_leading_year = text.get(..4).is_some_and(is_digits)
         && digits.is_none_or(|digits| digits.len() == 8)
         && dates[2].is_some();
+    let convert_date = |date: Option<Date>| convert_to_timestamp(date?.to_datetime(time));
+    if is_day_first {
+        return Some(Readings {
+            year_first: convert_date(dates[2]),
+            ..Readings::from_timestamp(convert_date(dates[0])?)
+        });
+    }
     let candidates = DateOrder::ALL
         .into_iter()
         .zip(dates)
         .filter(|&(candidate, _)| has_leading_year || order.is_none_or(|order| order == candidate))
-        .filter_map(|(_, date)| convert_to_timestamp(date?.to_datetime(time)));
-    candidates.clone().min().zip(candidates.max())
+        .filter_map(|(_, date)| convert_date(date));
+    Some(Readings {
+        earliest: candidates.clone().min()?,
+        latest: candidates.max()?,
+        year_first: None,
+    })
 }
 
-/// Returns the date under each of [`DateOrder::ALL`], and the time that follows it.
-fn parse_separated_date(text: &str, order: Option<DateOrder>) -> Option<([Option<Date>; 3], Time)> {
+/// Returns the date under each of [`DateOrder::ALL`], the time that follows it, and whether its
+/// notation usually has the day first.
+fn parse_separated_date(
+    text: &str,
+    order: Option<DateOrder>,
+) -> Option<([Option<Date>; 3], Time, bool)> {
     let text = text.to_uppercase();
     let mut parts = text
         .split(|character: char| character.is_whitespace() || "-/.,".contains(character))
@@ -122,13 +167,11 @@ fn parse_separated_date(text: &str, order: Option<DateOrder>) -> Option<([Option
     let is_day_first = order.is_none()
         && is_digits(first)
         && first.len() <= 2
-        && (text.contains('.') || !is_digits(second));
-    let parse_date = |candidate: DateOrder| {
-        candidate
-            .parse_components(components)
-            .filter(|_| !is_day_first || candidate == DateOrder::DayMonthYear)
-    };
-    Some((DateOrder::ALL.map(parse_date), time))
+        && (!is_digits(second)
+            || (text.split_once(first))
+                .is_some_and(|(_, rest)| rest.trim_start().starts_with('.')));
+    let dates = DateOrder::ALL.map(|order| order.parse_components(components));
+    Some((dates, time, is_day_first))
 }
 
 fn is_weekday(text: &str) -> bool {
@@ -137,11 +180,16 @@ fn is_weekday(text: &str) -> bool {
         .any(|name| text.starts_with(name))
 }
 
-/// Returns the number of the month whose name is `text`, which is in upper case.
+/// Returns the number of the only month that has a name which starts with `text`, in upper case.
 fn parse_month_name(text: &str) -> Option<i8> {
-    let mut months = MONTHS.iter();
-    let index = months.position(|names| names.split(' ').any(|name| text.starts_with(name)))?;
-    Some(index as i8 + 1)
+    if text.chars().count() < 3 {
+        return None;
+    }
+    let mut months = (1..)
+        .zip(MONTHS)
+        .filter(|(_, names)| names.split(' ').any(|name| name.starts_with(text)));
+    let (number, _) = months.next()?;
+    months.next().is_none().then_some(number)
 }
 
 fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {

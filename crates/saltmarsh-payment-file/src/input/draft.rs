@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use jiff::Timestamp;
 use serde::Serialize;
 
 use super::amount::AmountFormat;
@@ -42,7 +43,12 @@ pub struct Draft {
 
 impl Draft {
     /// Extends `mapping` with what the file with `contents` needs.
-    pub fn new(contents: &[u8], mapping: &Mapping, format: AmountFormat<'_>) -> Result<Self> {
+    pub fn new(
+        contents: &[u8],
+        mapping: &Mapping,
+        format: AmountFormat<'_>,
+        now: Timestamp,
+    ) -> Result<Self> {
         let (mut text, _, is_malformed) = mapping.get_encoding()?.decode(contents);
         let needs_encoding = is_malformed && mapping.encoding.is_none();
         if needs_encoding {
@@ -83,7 +89,10 @@ impl Draft {
         }
 
         let is_ambiguous_date = |value: &String| {
-            parse_time_range(value, None).is_some_and(|(earliest, latest)| earliest != latest)
+            parse_time_range(value, None).is_some_and(|readings| {
+                readings.earliest != readings.latest
+                    || readings.latest <= now && readings.find_future_time(now).is_some()
+            })
         };
         let needs_date_order = columns.iter().zip(&examples).any(|((_, role), values)| {
             matches!(role, Role::ExecutionDate) && values.iter().any(is_ambiguous_date)

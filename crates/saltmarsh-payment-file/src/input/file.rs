@@ -3,11 +3,13 @@
 use std::ops::RangeInclusive;
 
 use csv::StringRecord;
-use saltmarsh_types::{Digest, Encode};
+use saltmarsh_client::{normalize_number, parse_reference};
+use saltmarsh_types::{AccountId, Digest, Encode, Reference};
 
 use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
 use super::columns::Columns;
 use super::mapping::{Mapping, Role};
+use super::reference::append_part;
 use super::row::Row;
 use super::structure::Truncation;
 
@@ -25,6 +27,9 @@ pub struct PaymentFile {
     pub ignored_names: Vec<String>,
     /// The names of the columns that are copied to the results.
     pub source_names: Vec<String>,
+    pub is_from_results: bool,
+    /// With `references_per_payee`, the source fields that precede the payee in a reference's text.
+    reference_text_indexes: Vec<usize>,
     /// Whether the input itself proves that it is complete.
     pub(super) has_own_total: bool,
     pub(super) truncation: Option<Truncation>,
@@ -50,6 +55,8 @@ impl PaymentFile {
             ignored_names: Vec::new(),
             source_names,
             has_own_total: true,
+            reference_text_indexes: Vec::new(),
+            is_from_results: false,
             truncation: None,
             source_fields: StringRecord::new(),
             skipped_fields: StringRecord::new(),
@@ -69,12 +76,22 @@ impl PaymentFile {
         let ignored_indexes = (0..columns.roles.len()).filter(|&index| {
             columns.roles[index] == Role::Ignore && !columns.header[index].is_empty()
         });
-        let source_names = columns.list_names(columns.source_indexes.iter().copied());
+        let source_names = columns.list_source_names();
+        let find_source_index = |index| {
+            columns
+                .source_indexes
+                .iter()
+                .position(|other| other == index)
+        };
+        let text_indexes = (columns.reference_index.iter().chain(&columns.part_indexes))
+            .filter(|&&index| mapping.references_per_payee && index != columns.payee_index);
         Self {
             delimiter,
             duplicate_window_hours: mapping.duplicate_window_hours,
             ignored_names: columns.list_names(ignored_indexes),
             has_own_total: false,
+            reference_text_indexes: text_indexes.filter_map(find_source_index).collect(),
+            is_from_results: mapping.is_from_results,
             ..Self::new_complete(source_names, format)
         }
     }
@@ -137,6 +154,21 @@ impl PaymentFile {
     ) -> impl Iterator<Item = &'a str> + use<'a> {
         let field_count = self.source_names.len();
         (0..field_count).map(move |index| &fields[row_index * field_count + index])
+    }
+
+    pub(crate) fn has_references_per_payee(&self) -> bool {
+        !self.reference_text_indexes.is_empty()
+    }
+
+    /// Returns the reference that `references_per_payee` would give `rows[row_index]` with `payee`.
+    pub(crate) fn derive_payee_reference(&self, row_index: usize, payee: AccountId) -> Reference {
+        let (offset, payee) = (row_index * self.source_names.len(), payee.to_string());
+        let fields =
+            (self.reference_text_indexes.iter()).map(|index| &self.source_fields[offset + index]);
+        let mut parts = fields.chain([payee.as_str()]).map(normalize_number);
+        let mut text = String::from(parts.next().unwrap_or_default());
+        parts.for_each(|part| append_part(&mut text, part));
+        parse_reference(&text)
     }
 
     pub fn compute_total(&self) -> u128 {

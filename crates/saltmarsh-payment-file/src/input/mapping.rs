@@ -55,6 +55,15 @@ pub enum Role {
     /// The sum of a section.
     Subtotal,
     Ignore,
+    /// In results: an option of the transfer.
+    #[serde(skip)]
+    OriginalReference,
+    /// In results: an option of the transfer.
+    #[serde(skip)]
+    MessageDigest,
+    /// In results: the payee that `references_per_payee` has made a part of the reference.
+    #[serde(skip)]
+    ReferencePayee,
     /// The placeholder of a draft. A file that has this column or title is refused.
     #[serde(rename = "?")]
     Undecided,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::amount::AmountFormat;
 use super::columns::{Columns, RoleResolver, find_amount_unit};
+use super::encoding::{DecodedText, EncodingChecker};
 use super::file::PaymentFile;
 use super::ledger::LedgerFacts;
 use super::mapping::{Mapping, Role, normalize_name};
@@ -23,13 +24,13 @@ pub const MAX_ROWS: usize = 5_000_000;
 /// # Errors
 /// Fails if the header or any row is invalid.
 pub fn parse_payments(
-    text: &str,
+    text: &DecodedText<'_>,
     mut format: AmountFormat<'_>,
     mapping: &Mapping,
     ledger: &LedgerFacts,
     mut report_error: impl FnMut(usize, anyhow::Error),
 ) -> Result<PaymentFile> {
-    let text = &*remove_byte_order_marks(text);
+    let (encoding, text) = (text.checker, &*remove_byte_order_marks(&text.text));
     let resolver = RoleResolver::new(mapping, format);
     let header = resolver.find_header(text).with_context(|| {
         format!("none of the first {MAX_HEADER_RECORDS} rows is a header with the columns payer, payee and amount, or with those of a mapping; the file must be CSV, separated by commas, semicolons, tabs or vertical bars")
@@ -54,9 +55,10 @@ pub fn parse_payments(
     let mut parser = FileParser {
         columns: &columns,
         format,
+        encoding,
         header_line_number: header.line_number,
         structure: StructureChecker::new(&columns, format, ledger),
-        rows: RowParser::new(&columns, checker, ledger, mapping, line_count),
+        rows: RowParser::new(&columns, checker, ledger, mapping, encoding, line_count),
         title_matcher: TitleMatcher::new(mapping, format),
         title_checker: TitleChecker::new(mapping, checker, columns.amount_index),
         file: PaymentFile::new(&columns, header.delimiter, format, mapping),
@@ -121,6 +123,7 @@ fn remove_byte_order_marks(text: &str) -> Cow<'_, str> {
 struct FileParser<'a> {
     columns: &'a Columns,
     format: AmountFormat<'a>,
+    encoding: EncodingChecker,
     header_line_number: usize,
     structure: StructureChecker<'a>,
     rows: RowParser<'a>,
@@ -160,6 +163,8 @@ impl<'a> FileParser<'a> {
             !value.contains(char::REPLACEMENT_CHARACTER),
             "{name} {value:?} needs the encoding in a mapping"
         );
+        self.encoding
+            .check_identifier(&table.record[index], table.get_text())?;
         let run_id = self.file.run_id.get_or_insert_with(|| value.into());
         ensure!(
             run_id == value,
@@ -180,6 +185,15 @@ impl<'a> FileParser<'a> {
         let amount = table.get_field(self.columns.amount_index);
         if let Some(title) = self.find_title(table, account_count) {
             check_text(table, &self.format)?;
+            if let Some(pattern) = title.pattern.filter(|pattern| pattern.contains('*')) {
+                ensure!(
+                    is_above_header
+                        || title.role.is_sum()
+                        || !self.structure.has_shifted_payment(table),
+                    "the row matches the title {pattern:?}, but can be a payment whose fields are shifted; quote each value that contains {:?}",
+                    char::from(table.delimiter)
+                );
+            }
             if *title.role == Role::ExecutionDate
                 && title.pattern.is_some_and(|pattern| pattern.ends_with('*'))
             {

@@ -4,18 +4,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
+use jiff::Timestamp;
 use saltmarsh_api::files::read_bytes;
 use saltmarsh_client::Participant;
 
 use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
 use super::columns::RoleResolver;
 use super::draft::Draft;
+use super::encoding::DecodedText;
 use super::file::PaymentFile;
 use super::ledger::LedgerFacts;
 use super::mapping::{Mapping, Role, normalize_name};
 use super::parser::parse_payments;
 
-const MAX_INPUT_BYTES: usize = 512 << 20;
+/// The limit of a payment file, and of any message that a transfer binds.
+pub const MAX_INPUT_BYTES: usize = 512 << 20;
 
 /// The command-line options that describe a file's format.
 #[derive(Debug, Clone, Default)]
@@ -75,13 +78,12 @@ pub async fn parse_payment_file(
 ) -> Result<PaymentFile> {
     let mapping = options.build_mapping()?;
     let format = build_amount_format(participant, &mapping);
-    // Invalid bytes become U+FFFD, which no account, amount or reference accepts.
-    let text = mapping.get_encoding()?.decode(contents).0;
+    let text = DecodedText::new(contents, mapping.get_encoding()?);
     let needs_owners =
-        RoleResolver::new(&mapping, format).has_column(&text, &Role::PayeeInstitution);
+        RoleResolver::new(&mapping, format).has_column(&text.text, &Role::PayeeInstitution);
     let ledger = LedgerFacts::fetch(participant, needs_owners).await?;
     parse_payments(&text, format, &mapping, &ledger, report_error)
-        .map_err(|error| append_draft(error, contents, &mapping, format))
+        .map_err(|error| append_draft(error, contents, &mapping, format, ledger.time))
 }
 
 /// Returns the mapping of `options` as TOML, with `"?"` for each decision that the file needs.
@@ -92,7 +94,7 @@ pub fn draft_mapping(
 ) -> Result<String> {
     let mapping = options.build_mapping()?;
     let format = build_amount_format(participant, &mapping);
-    Ok(Draft::new(contents, &mapping, format)?.format_toml())
+    Ok(Draft::new(contents, &mapping, format, Timestamp::now())?.format_toml())
 }
 
 fn merge_setting<T: PartialEq>(
@@ -122,8 +124,9 @@ pub(super) fn append_draft(
     contents: &[u8],
     mapping: &Mapping,
     format: AmountFormat<'_>,
+    now: Timestamp,
 ) -> anyhow::Error {
-    match Draft::new(contents, mapping, format) {
+    match Draft::new(contents, mapping, format, now) {
         Ok(draft) if draft.undecided_count > 0 && !mapping.is_from_results => anyhow!(
             "{error:#}\nSave this draft, which --print-mapping also prints, replace each \"?\", and pass it as --mapping FILE for every file of this format:\n\n{}",
             draft.format_toml()

@@ -23,6 +23,38 @@ pub fn is_absent_reference(field: &str) -> bool {
     field.is_empty() || field.eq_ignore_ascii_case(ABSENT_REFERENCE)
 }
 
+/// Whether `field` is what a spreadsheet writes for a failed formula, such as `#N/A` or `#DIV/0!`.
+pub fn is_spreadsheet_error(field: &str) -> bool {
+    match field.strip_prefix('#') {
+        Some(name) => {
+            name.ends_with(['!', '?'])
+                || name.len() <= 3 && !name.contains(|character: char| character.is_ascii_digit())
+        }
+        None => field.starts_with("Err:"),
+    }
+}
+
+/// Whether `field` is what a program or a user writes instead of an identifier.
+pub fn is_missing_value(field: &str) -> bool {
+    const MARKERS: &str = "NULL DBNULL NIL NONE NAN NAT NA NV ND KA NONREF NOREF NOREFERENCE NOTPROVIDED \
+        NOTAVAILABLE NOTAPPLICABLE NOTSET UNDEFINED UNKNOWN MISSING EMPTY BLANK TBD TBA TRUE FALSE";
+    if is_spreadsheet_error(field) || field == "\\N" {
+        return true;
+    }
+    if field.bytes().any(|byte| matches!(byte, b'1'..=b'9')) {
+        return false;
+    }
+    let word = field.replace(|character: char| !character.is_alphanumeric(), "");
+    word.bytes().all(|byte| byte == b'0')
+        || (MARKERS.split(' ')).any(|marker| marker.eq_ignore_ascii_case(&word))
+}
+
+/// Appends `part`, which is normalized, to the text of a reference.
+pub fn append_part(text: &mut String, part: &str) {
+    text.push(PART_SEPARATOR);
+    text.push_str(part);
+}
+
 fn is_scientific(field: &str) -> bool {
     field.contains('+')
         && field.contains(['E', 'e'])

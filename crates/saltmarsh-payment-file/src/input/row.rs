@@ -5,18 +5,22 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use saltmarsh_client::parse_reference;
-use saltmarsh_types::{AccountId, Reference, Transfer};
+use saltmarsh_types::{AccountId, Reference, Transfer, TransferOptions};
 
+use super::amount::is_digits;
 use super::columns::Columns;
 use super::date::TimeRange;
+use super::encoding::EncodingChecker;
 use super::ledger::{LedgerFacts, parse_account_number};
-use super::mapping::{Mapping, Role, contains_value, normalize_name};
+use super::mapping::{Mapping, Role, contains_value};
 use super::reference::{
-    PART_SEPARATOR, check_reference, is_absent_reference, is_hyphenated_version_8_uuid,
-    normalize_reference,
+    append_part, check_reference, is_absent_reference, is_hyphenated_version_8_uuid,
+    is_missing_value, is_spreadsheet_error, normalize_reference,
 };
 use super::table::Table;
 use super::values::ValueChecker;
+use crate::identity::is_registration_reference;
+use crate::results::unescape_formula;
 
 /// One payment of a file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,7 +36,7 @@ pub struct RowParser<'a> {
     columns: &'a Columns,
     checker: ValueChecker<'a>,
     ledger: &'a LedgerFacts,
-    reference_part_indexes: Vec<usize>,
+    encoding: EncodingChecker,
     has_version_8_references: bool,
     is_from_results: bool,
     reference_lines: HashMap<Reference, u32>,
@@ -44,19 +48,14 @@ impl<'a> RowParser<'a> {
         checker: ValueChecker<'a>,
         ledger: &'a LedgerFacts,
         mapping: &Mapping,
+        encoding: EncodingChecker,
         expected_row_count: usize,
     ) -> Self {
-        let mut reference_part_indexes: Vec<_> = (0..columns.roles.len())
-            .filter(|&index| columns.roles[index] == Role::ReferencePart)
-            .collect();
-        // A reference must not depend on the order of the columns.
-        reference_part_indexes.sort_by_key(|&index| normalize_name(&columns.keys[index]));
-        reference_part_indexes.extend(mapping.references_per_payee.then_some(columns.payee_index));
         Self {
             columns,
             checker,
             ledger,
-            reference_part_indexes,
+            encoding,
             has_version_8_references: mapping.has_version_8_references,
             is_from_results: mapping.is_from_results,
             // A table that grows needs its old and its new memory at once.
@@ -91,6 +90,7 @@ impl<'a> RowParser<'a> {
         let payee = self.parse_payee(table).map_err(&mut *report_error);
         let amount = self.parse_amount(table).map_err(&mut *report_error);
         let reference = self.parse_reference(table).map_err(&mut *report_error);
+        let options = self.parse_options(table).map_err(&mut *report_error);
         let execution_time = self
             .check_other_columns(table)
             .map_err(&mut *report_error)
@@ -102,10 +102,51 @@ impl<'a> RowParser<'a> {
                 payee: payee.ok()?,
                 amount: amount.ok()?,
                 reference: reference.ok()?,
-                options: Default::default(),
+                options: options.ok()?.into(),
             },
             execution_time,
         })
+    }
+
+    /// Only results have options.
+    fn parse_options(&self, table: &Table<'_>) -> Result<TransferOptions> {
+        let mut options = TransferOptions::NONE;
+        if let Some(text) = self.find_results_field(table, &Role::OriginalReference) {
+            let reference = text.parse().ok();
+            options.original_reference = Some(
+                reference.with_context(|| format!("original_reference {text:?} is not a UUID"))?,
+            );
+        }
+        if let Some(text) = self.find_results_field(table, &Role::MessageDigest) {
+            let digest = text.parse().ok();
+            options.message_digest =
+                Some(digest.with_context(|| format!("message_digest {text:?} is not a digest"))?);
+        }
+        Ok(options)
+    }
+
+    /// Returns the nonempty field with `role`, if the row is copied from results.
+    fn find_results_field<'t>(&self, table: &'t Table<'_>, role: &Role) -> Option<&'t str> {
+        let index =
+            (self.columns.roles.iter()).position(|other| self.is_from_results && other == role)?;
+        Some(table.get_field(index)).filter(|field| !field.is_empty())
+    }
+
+    /// Only a rejection on the chain connects a corrected payee with the one in the reference. Without
+    /// it, an export that has the corrected payee would pay the invoice again.
+    fn check_corrected_payee(&self, table: &Table<'_>, payee: AccountId) -> Result<()> {
+        let Some(text) = self.find_results_field(table, &Role::ReferencePayee) else {
+            return Ok(());
+        };
+        let is_unknown = (self.columns.roles.iter().enumerate()).any(|(index, role)| {
+            matches!(role, Role::Condition(_))
+                && table.get_field(index).eq_ignore_ascii_case("unknown")
+        });
+        ensure!(
+            !is_unknown || parse_account_number(text) == Some(payee.0),
+            "the reference includes payee {text}, so the row can get another payee only once it is rejected; repeat the command of its run"
+        );
+        Ok(())
     }
 
     /// Returns [`Row::execution_time`].
@@ -136,11 +177,16 @@ impl<'a> RowParser<'a> {
         let payee = self.parse_account("payee", table.get_field(self.columns.payee_index))?;
         for (index, role) in self.columns.roles.iter().enumerate() {
             if *role == Role::PayeeInstitution && !table.get_field(index).is_empty() {
-                self.ledger
-                    .owners
-                    .confirm_payee(payee, table.get_field(index))?;
+                self.ledger.owners.confirm_payee(
+                    payee,
+                    match self.is_from_results {
+                        true => unescape_formula(table.get_field(index)),
+                        false => table.get_field(index),
+                    },
+                )?;
             }
         }
+        self.check_corrected_payee(table, payee)?;
         Ok(payee)
     }
 
@@ -170,17 +216,37 @@ impl<'a> RowParser<'a> {
             return Ok(None);
         }
         ensure!(
-            self.reference_part_indexes.is_empty()
+            columns.part_indexes.is_empty()
                 || self.has_version_8_references
                 || !is_hyphenated_version_8_uuid(field),
             "reference {field:?} is a UUID of version 8, as in results, and references_per_payee or a \"reference_part\" would change it. \
              If it is copied from results, copy its whole row and pass --from-results instead of the mapping. \
              If it is the export's own value, add has_version_8_references = true to the mapping"
         );
+        for &index in columns.reference_index.iter().chain(&columns.part_indexes) {
+            // Trimming can remove the last byte of a misread character.
+            (self.encoding).check_identifier(
+                table.record.get(index).unwrap_or_default(),
+                table.get_text(),
+            )?;
+            let part = table.get_field(index);
+            ensure!(
+                !is_spreadsheet_error(part),
+                "{} {part:?} is a placeholder; omit it, or use a unique value",
+                columns.keys[index]
+            );
+            ensure!(
+                columns.part_indexes.is_empty()
+                    || !part
+                        .strip_suffix(".0")
+                        .is_some_and(|digits| digits.len() == 32 && is_digits(digits)),
+                "{part:?} has 32 digits and a final .0, so it can be rounded, and gives another reference than the number itself; \
+                 export the column as text, and remove the rows that were paid with this spelling"
+            );
+        }
         let mut text = Cow::from(normalize_reference(field)?);
-        for &index in &self.reference_part_indexes {
-            let part = normalize_reference(table.get_field(index))?;
-            text = format!("{text}{PART_SEPARATOR}{part}").into();
+        for &index in &columns.part_indexes {
+            append_part(text.to_mut(), normalize_reference(table.get_field(index))?);
         }
         let is_text = text.parse::<Reference>().is_err();
         ensure!(
@@ -188,11 +254,15 @@ impl<'a> RowParser<'a> {
             "reference {field:?} is not a UUID like the first one; to use text, give the column the role \"reference\" in a mapping"
         );
         ensure!(
-            field.contains(|character: char| character.is_alphanumeric() && character != '0'),
+            !is_missing_value(field),
             "reference {field:?} is a placeholder; omit it, or use a unique value"
         );
         let reference = parse_reference(&text);
         check_reference(reference)?;
+        ensure!(
+            !is_registration_reference(reference),
+            "reference {field:?} is reserved for the registration of a run"
+        );
         match self
             .reference_lines
             .insert(reference, table.line_number.try_into()?)

@@ -11,7 +11,7 @@ use super::date::parse_time_range;
 use super::field_counts::FieldCountChecker;
 use super::ledger::{LedgerFacts, parse_account_number};
 use super::mapping::{Role, contains_value, normalize_name};
-use super::table::{Quoting, Table};
+use super::table::{DELIMITERS, Quoting, Table};
 
 /// The largest amount has six group separators.
 const MAX_AMOUNT_COMMAS: usize = 6;
@@ -28,7 +28,7 @@ pub struct Truncation {
 pub struct StructureChecker<'a> {
     columns: &'a Columns,
     format: AmountFormat<'a>,
-    account_count: u32,
+    ledger: &'a LedgerFacts,
     /// Whether a previous row has an amount with a decimal point, and one with a decimal comma.
     has_decimal_marks: [bool; 2],
     has_empty_reference: bool,
@@ -45,7 +45,7 @@ impl<'a> StructureChecker<'a> {
         Self {
             columns,
             format,
-            account_count: ledger.account_count,
+            ledger,
             has_decimal_marks: [false; 2],
             has_empty_reference: false,
             has_terminated_row: false,
@@ -121,6 +121,24 @@ impl<'a> StructureChecker<'a> {
         Ok(())
     }
 
+    /// Whether the current row, under any delimiter and without its quotes, has one of the
+    /// participant's accounts, another account and an amount, in any fields.
+    pub fn has_shifted_payment(&self, table: &Table<'_>) -> bool {
+        DELIMITERS.into_iter().any(|delimiter| {
+            let fields = table.get_text().split(char::from(delimiter));
+            let record =
+                StringRecord::from_iter(fields.map(|field| field.trim().trim_matches('"')));
+            let accounts = record.iter().filter_map(parse_account_number);
+            let accounts =
+                Vec::from_iter(accounts.filter(|&number| number < self.ledger.account_count));
+            resembles_payment(&record, &self.format)
+                && accounts.len() >= 2
+                && accounts
+                    .iter()
+                    .any(|number| self.ledger.owned_accounts.contains(number))
+        })
+    }
+
     /// Fails if a column permits payment by being empty, while a missing or surplus delimiter can
     /// have moved its value into an ignored column.
     fn check_empty_conditions(&self, table: &Table<'_>) -> Result<()> {
@@ -182,7 +200,8 @@ impl<'a> StructureChecker<'a> {
             }
             Role::Payer | Role::Payee => {
                 is_digits(value)
-                    && u64::from(parse_account_number(value)?) * 10 < self.account_count.into()
+                    && u64::from(parse_account_number(value)?) * 10
+                        < self.ledger.account_count.into()
             }
             Role::PayeeInstitution => value.is_empty() || is_digits(value),
             Role::Reference if value.is_empty() => !self.has_empty_reference,

@@ -26,7 +26,8 @@ pub struct SumChecker<'a> {
     file_sums: Sums,
     /// The sums since the last total or subtotal.
     section_sums: Sums,
-    has_rows: bool,
+    /// Of the paid and the skipped rows so far.
+    row_count: usize,
     /// The line number and the amount of each row that states the sum of the whole file.
     file_totals: Vec<(usize, u64)>,
     /// By pattern with the role "total": the number of the line that matches it.
@@ -39,20 +40,20 @@ impl<'a> SumChecker<'a> {
             format,
             file_sums: Sums::default(),
             section_sums: Sums::default(),
-            has_rows: false,
+            row_count: 0,
             file_totals: Vec::new(),
             total_lines: BTreeMap::new(),
         }
     }
 
     pub fn add_payment(&mut self, amount: u64) {
-        self.has_rows = true;
+        self.row_count += 1;
         self.file_sums.paid += u128::from(amount);
         self.section_sums.paid += u128::from(amount);
     }
 
     pub fn add_skipped_row(&mut self, amount: i128) {
-        self.has_rows = true;
+        self.row_count += 1;
         self.file_sums.skipped += amount;
         self.section_sums.skipped += amount;
     }
@@ -73,7 +74,7 @@ impl<'a> SumChecker<'a> {
     /// the sum of the file.
     pub fn check_subtotal(&mut self, subtotal: u64, line_number: usize) -> Result<()> {
         let section_sums = std::mem::take(&mut self.section_sums);
-        if !self.has_rows {
+        if self.row_count == 0 {
             self.file_totals.push((line_number, subtotal));
             return Ok(());
         }
@@ -86,6 +87,10 @@ impl<'a> SumChecker<'a> {
             }
             _ => self.compare_sums(subtotal, section_sums, "of its section"),
         }
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.row_count
     }
 
     pub fn has_total(&self) -> bool {

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, anyhow, bail};
 use csv::StringRecord;
 
-use super::amount::AmountFormat;
+use super::amount::{AmountFormat, is_digits};
 use super::date::TimeRange;
 use super::mapping::{Mapping, Role, split_pattern};
 use super::sums::SumChecker;
@@ -191,13 +191,26 @@ impl<'a> TitleChecker<'a> {
     }
 
     /// Returns the amount in the amount column of `record`, or else at the `*`, or else the last one.
+    /// Among several numbers, it prefers one with decimals, and avoids the number of rows.
     fn parse_sum(&self, record: &StringRecord, matched_value: &str) -> Result<u64> {
         let format = self.checker.format;
         let amount = record.get(self.amount_index).unwrap_or_default().trim();
-        let text = [amount, matched_value]
+        // A space between two fields is no group separator.
+        let matched_number = format
+            .strip_currency(matched_value)
+            .unwrap_or(matched_value);
+        let is_one_field =
+            list_values(record).any(|field| join_words([field]).contains(matched_number));
+        let get_rank = |text: &&str| {
+            let is_count = text.parse() == Ok(self.sums.row_count());
+            (is_count, *text != amount, is_digits(text))
+        };
+        let text = [amount]
             .into_iter()
+            .chain(is_one_field.then_some(matched_value))
             .chain(list_values(record).rev())
-            .find(|text| format.is_number(text))
+            .filter(|text| format.is_number(text))
+            .min_by_key(get_rank)
             .context("the total has no amount")?;
         (format.parse_amount(text)).map_err(|reason| anyhow!("the total {text:?} {reason}"))
     }

@@ -1,6 +1,6 @@
 //! Checks the values that are not sent but decide whether a payment may be made.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 
 use super::amount::AmountFormat;
@@ -44,16 +44,18 @@ pub fn parse_execution_date(
     date_order: Option<DateOrder>,
     now: Timestamp,
 ) -> Result<TimeRange> {
-    let (earliest, latest) = parse_time_range(value, date_order)
+    let readings = parse_time_range(value, date_order)
         .context("is not a date such as 2027-01-31, or contradicts date_order")?;
+    let (earliest, latest) = (readings.earliest, readings.latest);
     ensure!(
         earliest <= now,
         "means {earliest} or later, but a payment executes at once, and the earlier of the network's time and this host's is {now:.0}"
     );
-    ensure!(
-        latest <= now,
-        "is ambiguous: it can mean the future time {latest}; set date_order to \"day_first\", \"month_first\" or \"year_first\" in a mapping"
-    );
+    if let Some(time) = readings.find_future_time(now) {
+        bail!(
+            "is ambiguous: it can mean the future time {time}; set date_order to \"day_first\", \"month_first\" or \"year_first\" in a mapping"
+        );
+    }
     let [earliest_ms, latest_ms] =
         [earliest, latest].map(|time| time.as_millisecond().try_into().unwrap_or(0));
     Ok(TimeRange {

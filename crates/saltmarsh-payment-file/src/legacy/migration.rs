@@ -31,6 +31,8 @@ pub struct Report {
     pub has_used_references: bool,
     pub remaining_file: Option<PathBuf>,
     pub status_file: Option<PathBuf>,
+    /// The queue, if its undecided payments still block the outbox.
+    pub blocking_file: Option<PathBuf>,
     /// Why it has no rows, or what to check in them.
     pub note: Option<&'static str>,
 }
@@ -45,6 +47,11 @@ impl Report {
 
     pub fn has_status(&self, status: Status) -> bool {
         self.rows.contains_key(&status)
+    }
+
+    /// Whether a repetition can export no further row.
+    fn is_complete(&self) -> bool {
+        !self.has_status(Status::Unknown) && !self.has_status(Status::Withheld)
     }
 }
 
@@ -149,13 +156,14 @@ impl Migration {
         let paths = ["migration.csv", "remaining.csv"]
             .map(|extension| replace_extension(&input_path, extension));
         let report = self.export_rows(&file?.rows, version, paths).await?;
-        if !(report.has_status(Status::Unknown) || report.has_status(Status::Withheld)) {
+        if report.is_complete() {
             journal.mark_finished()?;
         }
         Ok(report)
     }
 
-    /// Exports the queue's payments to `output_directory`, and then replaces the queue with a mark.
+    /// Exports the queue's payments to `output_directory`, and then replaces the queue with a mark,
+    /// unless a payment is unknown or withheld.
     pub async fn migrate_queue(&self, output_directory: &Path) -> Result<Report> {
         let queue = self.outbox.legacy().read_queue().await?;
         // The latest call of a repeated payment counts, because it can retry the rejection of the others.
@@ -194,7 +202,10 @@ impl Migration {
             queue.path.display(),
             rows.len()
         );
-        self.outbox.legacy().mark_queue(queue).await?;
+        match report.is_complete() {
+            true => self.outbox.legacy().mark_queue(queue).await?,
+            false => report.blocking_file = Some(queue.path),
+        }
         Ok(report)
     }
 

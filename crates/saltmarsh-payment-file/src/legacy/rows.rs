@@ -18,7 +18,7 @@ use crate::input::{
     FormatOptions, PaymentFile, RESULTS_COLUMNS, Table, check_reference, normalize_name,
     parse_payment_file, read_input,
 };
-use crate::results::get_results_path;
+use crate::results::{get_results_path, unescape_formula};
 
 /// Old results have this many of the [`RESULTS_COLUMNS`], and then the payment file's other columns.
 const RESULTS_COLUMN_COUNT: usize = 11;
@@ -328,11 +328,4 @@ fn compute_digest(transfers: impl Iterator<Item = Transfer>) -> Digest {
     let mut encoding = Vec::new();
     transfers.for_each(|transfer| transfer.encode(&mut encoding));
     saltmarsh_crypto::hash_parts(&[b"SM1:PAYF", &encoding])
-}
-
-/// Removes the apostrophe that keeps a spreadsheet from evaluating a field of the results.
-fn unescape_formula(text: &str) -> &str {
-    (text.strip_prefix('\''))
-        .filter(|rest| rest.starts_with(crate::results::FORMULA_PREFIXES))
-        .unwrap_or(text)
 }

@@ -70,10 +70,10 @@ fn a_retry_by_another_host_ends_the_retry_of_a_row() {
     assert_eq!(compute_state(&attempts, Some(&attempts[0])), expected);
 }
 
-/// The outbox compares payments in the same way.
 #[test]
-fn a_deadline_or_a_link_causes_no_conflict_but_an_original_reference_does() {
-    let mut payments = [build_payment(5); 3];
+fn an_option_causes_a_conflict_only_if_the_row_states_another() {
+    let mut payments = [build_payment(5); 4];
+    payments[3].options.message_digest = Some(saltmarsh_types::Digest([1; 32]));
     payments[0].options.deadline_ms = Some(1);
     payments[1].options.is_linked = true;
     payments[2].options.original_reference = Some(parse_reference("INV-0"));
@@ -81,5 +81,24 @@ fn a_deadline_or_a_link_causes_no_conflict_but_an_original_reference_does() {
         let settlement = build_receipt(payment, OTHER_TAG, 2, Outcome::Settled);
         compute_state(&[settlement], None).get_status(true)
     });
-    assert_eq!(statuses, ["duplicate", "duplicate", "conflict"]);
+    assert_eq!(statuses, ["duplicate"; 4]);
+    let settlement = build_receipt(build_payment(5), OTHER_TAG, 2, Outcome::Settled);
+    for row in &payments[2..] {
+        let state = RowState::from_attempts(*row, RUN_TAG, &[settlement], None);
+        assert_eq!(state, RowState::Conflict(settlement.receipt));
+    }
+}
+
+#[test]
+fn a_row_that_a_hold_paid_has_the_receipt_of_its_acceptance() {
+    let payment = build_payment(5).with_hold(9000);
+    let acceptance = build_receipt(payment, BatchTag([3; 6]), 3, Outcome::Settled).receipt;
+    let hold = PaymentReceipt {
+        hold_outcome: Some(saltmarsh_client::HoldOutcome::Accepted(acceptance)),
+        ..build_receipt(payment, OTHER_TAG, 2, Outcome::Settled)
+    };
+    assert_eq!(
+        compute_state(&[hold], None),
+        RowState::Duplicate(acceptance)
+    );
 }

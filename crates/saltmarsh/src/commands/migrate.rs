@@ -129,6 +129,10 @@ impl Summary<'_> {
                 format!("{}, for {total}", path.display()),
             )?;
         }
+        if let Some(path) = &report.blocking_file {
+            let advice = "blocks payments until its rows are decided, or you move it away";
+            print_field("  kept", format!("{} {advice}", path.display()))?;
+        }
         report
             .note
             .map_or(Ok(()), |note| print_field("  note", note))

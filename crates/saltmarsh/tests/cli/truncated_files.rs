@@ -62,3 +62,15 @@ fn refuses_a_file_that_is_cut_after_a_subtotal() {
     pay_file(&complete_text, "subtotal", "--expect-total 48.31").assert_result(0, "");
     assert_eq!(network.get_balance(27), INITIAL_BALANCE + 501);
 }
+
+#[test]
+fn pays_a_file_that_ends_in_a_reference_with_the_digest_of_its_error() {
+    let network = Network::start(1);
+    let text = "payer,payee,amount_EUR,EndToEndId\n0,700,0.50,INV-1";
+    std::fs::write(network.get_path("pay.csv"), text).unwrap();
+    let command = "transfer --file pay.csv --run-id may";
+    let output = network.run_command(&format!("{command} --expect-total 0.50"));
+    output.assert_result(1, "may be cut off");
+    let digest = output.stderr.split_whitespace().last().unwrap();
+    (network.run_command(&format!("{command} --expect-digest {digest}"))).assert_result(0, "");
+}

@@ -55,3 +55,11 @@ fn rejects_ambiguous_inexact_and_malformed_amounts() {
         }
     }
 }
+
+#[test]
+fn parses_an_amount_without_an_integer_part() {
+    for text in [".50", ",50", ".5", "€.50", ".500"] {
+        assert_eq!(FORMAT.parse_amount(text).unwrap(), 50, "{text}");
+    }
+    assert!(FORMAT.parse_amount(".").is_err());
+}

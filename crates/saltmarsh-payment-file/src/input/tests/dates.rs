@@ -136,3 +136,43 @@ fn notices_a_cut_in_the_date_of_a_footer() {
         assert_eq!(file.truncation.is_some(), is_cut, "{date}");
     }
 }
+
+#[test]
+fn refuses_a_date_whose_less_common_reading_is_due_soon() {
+    for value in [
+        "27.02.15",
+        "27. 1. 15.",
+        "27-Jan-15",
+        "27.12.01",
+        "27.02.26",
+        "27.01.08 13:00",
+        "Mon. 02/01/2027",
+    ] {
+        assert_text_refused(&build_text("Value Date", value), "date_order = \"?\"");
+    }
+    for (value, mapping) in [
+        ("27.02.15", "date_order = 'day_first'"),
+        ("27.01.07", ""),
+        ("28.12.26", ""),
+        ("Fri. 08.01.2027", ""),
+    ] {
+        parse_with_mapping(build_text("Value Date", value), mapping).unwrap();
+    }
+    // The digest of a run covers this range.
+    let rows = parse_text(&build_text("Value Date", "08.01.27"))
+        .unwrap()
+        .rows;
+    let time = rows[0].execution_time;
+    assert_eq!([time.earliest_ms, time.latest_ms], [1_799_366_400_000; 2]);
+}
+
+#[test]
+fn reads_only_known_names_of_months() {
+    for name in ["marraskuuta", "marras", "Meitheamh", "jui"] {
+        let text = build_text("Value Date", &format!("1. {name} 2026"));
+        assert_text_refused(&text, "is not a date");
+    }
+    for name in ["Sept", "févr", "Mrz", "maart", "marzo", "août", "Jänner"] {
+        parse_text(&build_text("Value Date", &format!("1. {name} 2026"))).unwrap();
+    }
+}

@@ -6,13 +6,16 @@ mod dates;
 mod mappings;
 mod references;
 mod structure;
+mod titles;
 
 use std::fs;
 
 use saltmarsh_types::Transfer;
 
+use super::encoding::DecodedText;
+use super::parser::parse_payments;
 use super::reader::append_draft;
-use super::{AmountFormat, LedgerFacts, Mapping, PaymentFile, parse_payments};
+use super::{AmountFormat, LedgerFacts, Mapping, PaymentFile};
 
 const FORMAT: AmountFormat = AmountFormat {
     currency: "EUR",
@@ -81,7 +84,7 @@ fn parse_contents(
     };
     let mut messages = String::new();
     parse_payments(
-        &mapping.get_encoding().unwrap().decode(contents).0,
+        &DecodedText::new(contents, mapping.get_encoding().unwrap()),
         format,
         mapping,
         &ledger,
@@ -90,7 +93,7 @@ fn parse_contents(
     .map_err(|error| {
         format!(
             "{messages}{:#}",
-            append_draft(error, contents, mapping, format)
+            append_draft(error, contents, mapping, format, ledger.time)
         )
     })
 }

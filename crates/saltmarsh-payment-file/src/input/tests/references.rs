@@ -160,3 +160,89 @@ fn an_export_with_the_column_names_of_results_keeps_its_derived_references() {
     let expected = parse_reference(&format!("{UUID}\u{1f}700"));
     assert_eq!(get_first_reference(&file), Some(expected));
 }
+
+#[test]
+fn refuses_markers_of_missing_values_as_references() {
+    for value in [
+        "NULL",
+        "(null)",
+        "\\N",
+        "None",
+        "nan",
+        "<NA>",
+        "n/a",
+        "NONREF",
+        "Not provided",
+        "#N/A",
+        "#REF!",
+        "#DIV/0!",
+        "#WERT!",
+        "#NAME?",
+        "Err:502",
+    ] {
+        assert_refused(&build_text("EndToEndId", value), "", "is a placeholder");
+    }
+    for value in ["NULL-1", "#17", "NANCY", "#INV-A", "Rent May"] {
+        parse_text(&build_text("EndToEndId", value)).unwrap();
+    }
+    let mapping = "columns.Month = 'reference_part'";
+    assert_refused(
+        &build_text("Month;EndToEndId", "#REF!;A1"),
+        mapping,
+        "#REF!",
+    );
+    parse_with_mapping(build_text("Month;EndToEndId", "NA;A1"), mapping).unwrap();
+}
+
+#[test]
+fn refuses_an_identifier_that_was_decoded_with_another_encoding() {
+    let legacy = "encoding = 'windows-1252'\n";
+    for (name, value, mapping) in [
+        ("EndToEndId", "MÜLLER-17", legacy),
+        ("EndToEndId", "17-à", legacy),
+        ("run_id", "März", legacy),
+        ("EndToEndId", "請求-17", "encoding = 'gbk'"),
+        // A spreadsheet has opened UTF-8 as windows-1252, and saved the result.
+        ("EndToEndId", "MÃœLLER-17", ""),
+        (
+            "Month;EndToEndId",
+            "März;17",
+            &format!("{legacy}columns.Month = 'reference_part'"),
+        ),
+    ] {
+        assert_refused(&build_text(name, value), mapping, "UTF-8");
+    }
+    let header = b"payer;payee;amount;EndToEndId;note\n0;1;1.00;M\xdcLLER-1;\n";
+    let file = parse_with_mapping(header, legacy).unwrap();
+    assert_eq!(
+        get_first_reference(&file),
+        Some(parse_reference("MÜLLER-1"))
+    );
+    let concatenated = [header, "0;1;1.00;MÜLLER-2;\n".as_bytes()].concat();
+    let message = parse_with_mapping(concatenated, legacy).unwrap_err();
+    assert!(message.contains("line 3"), "{message}");
+    parse_with_mapping(build_text("EndToEndId;note", "A1;Müller"), legacy).unwrap();
+    parse_with_mapping(
+        format!("\u{feff}{}", build_text("EndToEndId", "Ü1")),
+        legacy,
+    )
+    .unwrap();
+    parse_text(&build_text("EndToEndId", "SÃO-JOÃO-1")).unwrap();
+}
+
+#[test]
+fn a_number_of_32_digits_has_one_reference_or_is_refused() {
+    let number = "20270110123456789012345678901234";
+    let text = build_text("EndToEndId", &format!("{number}.0"));
+    assert_eq!(
+        get_first_reference(&parse_text(&text).unwrap()),
+        number.parse().ok()
+    );
+    assert_refused(&text, "references_per_payee = true", "32 digits");
+}
+
+#[test]
+fn refuses_the_reference_of_a_registration() {
+    let text = build_text("EndToEndId", "bf79ccc0-1b19-8137-9652-554e35000000");
+    assert_refused(&text, "", "reserved");
+}

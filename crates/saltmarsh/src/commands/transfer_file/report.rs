@@ -96,7 +96,7 @@ impl Reporter<'_> {
             ),
             (
                 counts.conflict_count,
-                "are conflicts: their references have paid other accounts or amounts. New payments need new references.",
+                "are conflicts: their references have paid other accounts, another amount or another message. Compare each with the payment that the results name. Only a new payment needs a new reference.",
             ),
             (
                 reported_duplicate_count,

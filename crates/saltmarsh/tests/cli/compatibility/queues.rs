@@ -190,3 +190,32 @@ fn exports_a_retry_that_was_queued_after_its_rejection() {
         json!({ "remaining": 4 })
     );
 }
+
+#[test]
+fn keeps_a_queue_until_its_unknown_payments_are_decided() {
+    use crate::outbox::omission::{serve_pruned_history, start_proxy};
+
+    let fixture = Fixture::start("0.3.0-outbox");
+    let queue_path = fixture.get_queue_path();
+    let queue = fs::read(&queue_path).unwrap();
+    // Another host pays, so this one has no record of the pruned blocks.
+    let state_directory = queue_path.with_file_name("");
+    fs::remove_dir_all(&state_directory).unwrap();
+    let receipt = fixture.get_json("transfer --from 0 --to 1 --amount 1 --reference OTHER-1");
+    fs::remove_dir_all(&state_directory).unwrap();
+    fs::create_dir(&state_directory).unwrap();
+    fs::write(&queue_path, queue).unwrap();
+
+    let height = saltmarsh_types::Height(receipt["height"].as_u64().unwrap());
+    let url = fixture.ports.list_endpoints()[0].get_api_url();
+    let (runtime, validator_url) = (tokio::runtime::Runtime::new().unwrap(), url.clone());
+    let proxy =
+        start_proxy(move |request| serve_pruned_history(validator_url.clone(), request, height));
+    let proxy_url = runtime.block_on(proxy);
+    fixture.edit_file("client.toml", |text| text.replace(&url, &proxy_url));
+    (fixture.run_command(&format!("migrate . --accept-pruned-history {height}")))
+        .assert_result(4, "unknown");
+    fixture.edit_file("client.toml", |text| text.replace(&proxy_url, &url));
+    assert_ne!(fixture.get_json("migrate .")["queue"]["rows"], json!({}));
+    assert!(fixture.directory.join("queue.remaining.csv").exists());
+}

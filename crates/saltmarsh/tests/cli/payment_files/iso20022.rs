@@ -177,3 +177,29 @@ fn refuses_a_message_before_protocol_version_5() {
         .assert_result(1, "needs protocol version 5");
     assert!(!network.get_path("message.xml.results.csv").exists());
 }
+
+#[test]
+fn status_reports_of_long_run_ids_name_different_messages() {
+    let network = Network::start(1);
+    let ids = [18, 19].map(|day| {
+        let text = format!("payer,payee,amount_minor_units\n0,700,{day}\n");
+        fs::write(network.get_path("pay.csv"), text).unwrap();
+        network.get_json(&format!(
+            "transfer --file pay.csv --no-control-total --format pacs.002 --run-id acme-gmbh-supplier-payments-2026-01-{day}"
+        ));
+        let report = fs::read_to_string(network.get_path("pay.results.xml")).unwrap();
+        list_values(&report, "<OrgnlMsgId>")[0].to_owned()
+    });
+    assert_ne!(ids[0], ids[1]);
+    assert_eq!(ids[0].len(), 35);
+}
+
+#[test]
+fn verifies_a_message_above_64_mib() {
+    let network = Network::start(1);
+    let file = fs::File::create(network.get_path("large.xml")).unwrap();
+    file.set_len(65 << 20).unwrap();
+    network.get_json("transfer --from 0 --to 700 --amount 1 --reference A1 --message large.xml --proof proof.bin");
+    (network.run_command("verify proof.bin --genesis genesis.json --message large.xml"))
+        .assert_result(0, "");
+}

@@ -1,5 +1,6 @@
 //! Users' sequences with payment files, on a model and on real processes.
 
+mod corrections;
 mod duplicates;
 mod exports;
 mod files;
