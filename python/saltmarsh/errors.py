@@ -58,12 +58,15 @@ class ConflictError(SaltmarshError):
     """Different content executed under this batch ID."""
 
 
-class RefusedError(SaltmarshError):
-    """Validators refuse the signature, signer or token. Correct it and use the same batch ID."""
-
-
 class UnresolvedError(SaltmarshError):
     """The batch may have executed or may still execute. Retry with the same batch ID."""
+
+
+class RefusedError(UnresolvedError):
+    """Validators refuse the signature, signer or token. Correct it and use the same batch ID.
+
+    The batch can still execute if the cause ends before it expires, as a suspension can.
+    """
 
 
 class OperationRejectedError(SaltmarshError):

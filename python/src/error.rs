@@ -57,6 +57,7 @@ impl IntoException for ClientError {
             Self::ChainReplaced(_) | Self::StaleCursor(_) => "chain_replaced",
             Self::BlockTimeAhead { .. } => "block_time_ahead",
             Self::NoHold(_) => "no_hold",
+            Self::RangeTooLarge(_) => "range_too_large",
             Self::TooManyMatches(_) => "too_many_matches",
             Self::UnknownAccount(_) => {
                 return build_exception("PayeeError", "account_not_found", self, None);

@@ -9,6 +9,7 @@ from saltmarsh import (
     Participant,
     RefusedError,
     Transfer,
+    UnresolvedError,
     generate_key,
 )
 
@@ -37,8 +38,9 @@ def test_suspends_a_participant_until_the_authority_resumes_it(devnet, tmp_path)
     first_height = client.suspend_with_offline_key(number, tmp_path / "offline")
     record = client.get_participant(number)
     assert (record.suspension_height, record.is_suspended) == (first_height, True)
-    with pytest.raises(RefusedError, match="is suspended"):
+    with pytest.raises(RefusedError, match="is suspended") as raised:
         bank.send_transfer(transfer)
+    assert isinstance(raised.value, UnresolvedError)
 
     with pytest.raises(ValueError, match="participant is required"):
         authority.set_offline_key(other_key)

@@ -5,8 +5,8 @@ use std::time::Duration;
 use saltmarsh_api::files::FileError;
 use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS, StaleCursorError};
 use saltmarsh_types::{
-    AccountId, BatchKey, Cursor, DecodeError, Height, Outcome, ParticipantId, Reference,
-    ValidatorId,
+    AccountId, BatchKey, Cursor, DecodeError, Height, MAX_PROOF_FILE_BYTES, Outcome, ParticipantId,
+    Reference, ValidatorId,
 };
 
 use crate::Institution;
@@ -93,6 +93,10 @@ pub enum ClientError {
         "more than {MAX_BUNDLE_CLAIMS} transfers have reference {0}; read them from the feed with that filter"
     )]
     TooManyMatches(Reference),
+    #[error(
+        "the range proof exceeds the limit of {MAX_PROOF_FILE_BYTES} bytes of one file; split the range before height {0}"
+    )]
+    RangeTooLarge(Height),
     #[error("the participant's feed has no receipt with the outcome held at cursor {0}")]
     NoHold(Cursor),
     #[error(
@@ -164,9 +168,9 @@ pub enum SubmitError {
     #[error("batch ID {} conflicts with a different batch that executed at height {}", key.id, execution.height)]
     Conflict { key: BatchKey, execution: Execution },
     /// Enough validators refuse the batch in the current ledger state, and no attempt is unanswered.
-    /// A later change of the signer's key can make it valid before it expires, so correct it under
-    /// the same ID.
-    #[error("batch {} was refused: {cause}", key.id)]
+    /// They have the signed batch, which can still execute if its cause ends before it expires, as a
+    /// suspension can. So correct it under the same ID.
+    #[error("batch {} was refused, and can execute only if the cause ends before it expires: {cause}", key.id)]
     Refused { key: BatchKey, cause: ClientError },
     /// The batch may have executed, or may execute later.
     #[error("the outcome of batch {} is unknown, and it may have executed or may still execute; retry with the same batch ID: {cause}", key.id)]
@@ -183,4 +187,20 @@ pub enum SubmitError {
     /// Terminal: an operation of [`Participant`](crate::Participant) is final and changed nothing.
     #[error("the operation in batch {} is final but was rejected: {outcome}", key.id)]
     OperationRejected { key: BatchKey, outcome: Outcome },
+}
+
+impl SubmitError {
+    /// Returns the batch that was sent and has no terminal status, so that it may have executed or
+    /// may still execute.
+    pub fn get_unresolved_key(&self) -> Option<BatchKey> {
+        match self {
+            Self::Refused { key, .. } | Self::Unresolved { key, .. } => Some(*key),
+            Self::Expired(_)
+            | Self::Conflict { .. }
+            | Self::Malformed(_)
+            | Self::Signer(_)
+            | Self::NotSent(_)
+            | Self::OperationRejected { .. } => None,
+        }
+    }
 }

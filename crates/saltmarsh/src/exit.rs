@@ -30,8 +30,8 @@ Exit codes:
   1  failure, with the reason on standard error
   2  invalid arguments
   3  the transfer or operation is final, but was rejected
-  4  the outcome is unknown: repeat a command with --reference or --file, or else run
-     `saltmarsh batch BATCH_ID --wait`
+  4  the outcome is unknown, also of a refused batch that has not expired: repeat a command
+     with --reference or --file, or else run `saltmarsh batch BATCH_ID --wait`
   5  the transfer or operation settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
   7  `saltmarsh find`: the signer has no final transfer with the reference
@@ -67,7 +67,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         _ => error.downcast_ref(),
     };
     ExitCode::from(match cause {
-        Some(SubmitError::Unresolved { .. }) => UNRESOLVED,
+        Some(error) if error.get_unresolved_key().is_some() => UNRESOLVED,
         Some(SubmitError::OperationRejected { .. }) => REJECTED,
         _ => 1,
     })

@@ -32,7 +32,7 @@ pub(super) struct BatchJob {
     /// The calls that have no result yet.
     calls: Vec<Call>,
     batch_tag: Option<BatchTag>,
-    /// The batches of this job that may have executed without an acknowledgement.
+    /// The batches of this job that may have executed without an acknowledgement, or may still execute.
     unresolved_keys: Vec<BatchKey>,
     /// A position that covers every block that was final when the job started.
     current_end: Option<Guard>,
@@ -76,6 +76,9 @@ impl BatchJob {
             return error;
         };
         match error {
+            OutboxError::Submit(SubmitError::Refused { .. }) if self.unresolved_keys.len() == 1 => {
+                error
+            }
             OutboxError::Submit(
                 SubmitError::NotSent(cause) | SubmitError::Refused { cause, .. },
             ) => SubmitError::Unresolved { key, cause }.into(),
@@ -277,9 +280,12 @@ impl BatchJob {
             let group_results = remaining_results
                 .split_off_mut(..size)
                 .expect("each call has an item");
+            // The chain rejects a group with a reference that another host has paid, and that
+            // rejection would become the result of its other references.
+            needs_latest |= size > 1 && group_results.iter().any(Option::is_none);
             if let Some(conflict) = find_group_conflict(group_results) {
                 // An incomplete history can lack the results of the group's other payments.
-                needs_latest |= !is_current;
+                needs_latest = true;
                 group_results.fill(is_current.then(|| Err(self.add_unresolved_batch(conflict))));
             }
         }
@@ -364,12 +370,10 @@ impl BatchJob {
             SubmitError::Expired(_) | SubmitError::Conflict { .. } => {
                 return self.count_outdated_batch().map(|()| None);
             }
-            // An attempt without an answer makes a refusal unresolved.
-            SubmitError::Unresolved { cause, .. } => {
+            SubmitError::Unresolved { cause, .. } | SubmitError::Refused { cause, .. } => {
                 self.unresolved_keys.push(key);
                 cause
             }
-            SubmitError::Refused { cause, .. } => cause,
             _ => return Err(error.into()),
         };
         if cause

@@ -42,7 +42,7 @@ pub enum OutboxError {
     },
     /// Some references of a linked group have a result, such as `existing`, and others do not have the same one.
     #[error(
-        "the linked group was not sent, because its reference {} has the result {} in batch {}, which its other references do not share",
+        "the linked group was not paid, because its reference {} has the result {} in batch {}, which its other references do not share",
         existing.payment.reference, existing.receipt.outcome, existing.batch_id()
     )]
     GroupConflict { existing: Box<PaymentReceipt> },
@@ -138,14 +138,14 @@ impl OutboxError {
     /// Whether a batch with the call's payment may have executed, or may still execute. Otherwise this
     /// call paid nothing, which says nothing about earlier calls.
     pub fn may_have_executed(&self) -> bool {
-        matches!(
-            self,
-            Self::Submit(SubmitError::Unresolved { .. })
-                | Self::UnsignedRetry { .. }
-                | Self::UnresolvedHold { .. }
-                | Self::OldBatch { .. }
-                | Self::Closed
-        )
+        match self {
+            Self::Submit(error) => error.get_unresolved_key().is_some(),
+            Self::UnsignedRetry { .. }
+            | Self::UnresolvedHold { .. }
+            | Self::OldBatch { .. }
+            | Self::Closed => true,
+            _ => false,
+        }
     }
 }
 

@@ -16,7 +16,10 @@ use crate::parsers::parse_signer;
 
 /// Adds how to retry safely, because commands that sign an operation have no `--batch-id`.
 pub fn explain_unresolved_operation(error: anyhow::Error) -> anyhow::Error {
-    let Some(SubmitError::Unresolved { key, .. }) = error.downcast_ref() else {
+    let Some(key) = error
+        .downcast_ref()
+        .and_then(SubmitError::get_unresolved_key)
+    else {
         return error;
     };
     let signer = match (key.participant, key.participant.get_offline_key_owner()) {

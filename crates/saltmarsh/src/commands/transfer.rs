@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
+use saltmarsh_api::{ClaimRequest, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentRequest};
 use saltmarsh_client::{HoldOutcome, Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_payment_file::input::{
@@ -406,19 +406,7 @@ impl PaymentArguments {
             )
         });
         print_diagnostic!("Submitting; to retry safely, add --batch-id {batch_id}{replacement}");
-        let execution = client
-            .submit_batch(&batch)
-            .await
-            .map_err(|error| match error {
-                // An earlier attempt with another key can be pending.
-                SubmitError::Refused { key, cause }
-                    if self.batch_id.is_some()
-                        && cause.code() == Some(ErrorCode::InvalidSignature) =>
-                {
-                    SubmitError::Unresolved { key, cause }
-                }
-                error => error,
-            })?;
+        let execution = client.submit_batch(&batch).await?;
         let receipts =
             (0..group.len()).map(|index| TransferReceipt::new(batch.key(), &execution, index));
         Ok(group.into_iter().zip(receipts).collect())

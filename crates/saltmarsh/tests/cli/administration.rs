@@ -32,7 +32,7 @@ fn onboards_a_participant_and_rotates_its_key() {
         .run_command("key generate --output old.key")
         .assert_result(1, "File exists");
     let transfer = "transfer --from 1001 --to 0 --amount 100";
-    run_as("old", transfer).assert_result(1, "unknown_signer");
+    run_as("old", transfer).assert_result(4, "unknown_signer");
 
     run_as(
         "authority",
@@ -50,7 +50,7 @@ fn onboards_a_participant_and_rotates_its_key() {
     run_as("old", &format!("{rotation} --secret-key old.key"))
         .assert_result(1, "old.key is not the secret key of --public-key");
     run_as("old", rotation).assert_result(0, "Replaced the key of participant 4");
-    run_as("old", transfer).assert_result(1, "invalid_signature");
+    run_as("old", transfer).assert_result(4, "invalid_signature");
     run_as("new", transfer).assert_result(0, "SETTLED");
     run_as("authority", "redeem --account 1001 --amount 800").assert_result(0, "SETTLED");
 
@@ -107,7 +107,7 @@ fn rotates_the_key_of_the_authority() {
     let issue = "issue --account 0 --amount 1 --config";
     network
         .run_command(&format!("{issue} authority.toml"))
-        .assert_result(1, "invalid_signature");
+        .assert_result(4, "invalid_signature");
     network.get_json(&format!("{issue} new.toml"));
 }
 

@@ -178,15 +178,18 @@ fn start_version_4_network() -> Network {
 fn version_4_refuses_options_and_restrictions() {
     let network = start_version_4_network();
     let transfer = "transfer --from 0 --to 250 --amount 1 --deadline-in-s 600";
-    for (arguments, expected) in [
-        (transfer, "needs protocol_version 5"),
+    for (arguments, exit_code, expected) in [
+        (transfer, 4, "needs protocol_version 5"),
         (
             &format!("{transfer} --reference PAY"),
+            1,
             "requires protocol version 5",
         ),
-        ("account set-status 0 closed", "needs protocol_version 5"),
+        ("account set-status 0 closed", 4, "needs protocol_version 5"),
     ] {
-        network.run_command(arguments).assert_result(1, expected);
+        network
+            .run_command(arguments)
+            .assert_result(exit_code, expected);
     }
 }
 
@@ -221,7 +224,7 @@ fn proposals_of_the_authority_freeze_and_unfreeze_an_account() {
     submit_proposal(&network, "unknown", "freeze --account 1000")
         .assert_result(3, "unknown_account");
     submit_proposal(&start_version_4_network(), "early", "freeze --account 250")
-        .assert_result(1, "needs protocol_version 5");
+        .assert_result(4, "needs protocol_version 5");
 }
 
 /// The others have pruned their blocks, so validator 3 installs a snapshot. Its vote is then needed.

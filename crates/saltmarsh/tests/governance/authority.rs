@@ -49,8 +49,9 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
         workspace.run_json(&approve_action(&network, name, action, QUORUM))["height"].clone()
     };
 
-    workspace.assert_failure(
+    workspace.assert_error(
         "open-accounts --owner 0 --config single.toml",
+        4,
         "need approvals",
     );
     execute("register", "register --name Bank --public-key bank.key.pub");
@@ -117,7 +118,7 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
     let resume = approve_action(&network, "resume", "resume --participant 2", QUORUM);
     let pay = "transfer --from 1001 --to 1 --amount 250 --config bank.toml";
     wait_for_validators(&suspension);
-    workspace.assert_failure(pay, "participant 2 is suspended");
+    workspace.assert_error(pay, 4, "participant 2 is suspended");
     for (result, signer, expected) in [
         (&suspension, "offline:2", "suspension of participant 2"),
         (

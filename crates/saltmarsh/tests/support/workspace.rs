@@ -59,7 +59,11 @@ impl Workspace {
     }
 
     pub fn assert_failure(&self, arguments: &str, expected_message: &str) {
-        let message = String::from_utf8(self.run_expecting(arguments, 1).stderr).unwrap();
+        self.assert_error(arguments, 1, expected_message);
+    }
+
+    pub fn assert_error(&self, arguments: &str, exit_code: i32, expected_message: &str) {
+        let message = String::from_utf8(self.run_expecting(arguments, exit_code).stderr).unwrap();
         assert!(
             message.contains(expected_message),
             "saltmarsh {arguments}: {message:?} lacks {expected_message:?}"

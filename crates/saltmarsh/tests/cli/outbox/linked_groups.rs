@@ -55,6 +55,20 @@ async fn group_is_never_sent_in_part() {
     assert_paid_once(&network, 1).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn group_is_not_sent_after_another_host_has_paid_one_of_its_references() {
+    let network = start_version_5_network(1, 60_000);
+    let (host_a, host_b) = tokio::join!(open_outbox(&network, "a"), open_outbox(&network, "b"));
+    for number in [0, 2, 4] {
+        let [invoice, fee] = [number, number + 1].map(build_payment);
+        assert!(host_a.send_payment(invoice).await.unwrap().is_settled());
+        let result = host_b.send_linked_payments([invoice, fee]).await;
+        assert!(matches!(result, Err(OutboxError::GroupConflict { .. })));
+        assert!(host_b.send_payment(fee).await.unwrap().is_settled());
+    }
+    assert_paid_once(&network, 6).await;
+}
+
 /// Neighbouring groups share a reference, and three hosts send each group twice at once.
 #[tokio::test(flavor = "multi_thread")]
 async fn overlapping_groups_of_several_hosts_settle_entirely_and_pay_each_reference_once() {

@@ -34,6 +34,12 @@ async fn pays_each_reference_once_across_a_suspension() {
             if cause.code() == Some(ErrorCode::ParticipantSuspended)),
         "{error:?}"
     );
+    // A faulty validator can submit the refused batch once the participant is resumed.
+    assert!(error.may_have_executed());
+    for options in ["", "--reference REFUSED"] {
+        let output = network.run_command(&format!("transfer --from 0 --to 1 --amount 1 {options}"));
+        output.assert_result(4, "participant_suspended");
+    }
     let suspended_heights = suspension_height + 1..=run_operation("resume");
     for paid in pay_numbers(&outbox, 0..payment_count).await {
         let retry = outbox.retry_payment(paid.payment, paid.batch_id()).await;
