@@ -16,7 +16,7 @@ its next transfer or at a certified checkpoint. The client splits the range inst
 | After it | The owner's feed, which a head ends at any block. The client applies the account's transfers to the proven balance. |
 | After it, if that feed has over 10,000 receipts | f + 1 validators. A busy bank's feed since the checkpoint can be millions of receipts, for an account with none. |
 
-Each joint compares the two balances. Until version 5 has a certified checkpoint with the account, f + 1 validators confirm everything.
+Each joint compares the two balances. Until version 5 had a certified checkpoint with the account, the client's validators confirmed everything, which let [one server forge a statement](bugs/one-server-forges-statement.md).
 
 Two options were not built. Waiting for the next checkpoint would delay each current statement by up to its interval. Trying the account's range first would
 cost f + 1 requests whenever it fails, because an error needs that confirmation too.
@@ -46,7 +46,7 @@ One proof per batch would download the signer's feed of a whole validity period 
   status request cancelled the download. Either made all overlapping batches `Unresolved`, in 2 of 15 test runs under CPU contention.
 - If the range contains the batch, the server that called it expired is treated as faulty.
 
-A busy bank thus still needs f + 1 validators for an expiry. It can use `get_expiry_proof`, which has no limit.
+A busy bank thus uses f + 1 validators for an expiry, [unless it has fewer](bugs/busy-feed-prevents-expiry.md).
 
 ## Reversed chains
 

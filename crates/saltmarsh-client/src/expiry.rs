@@ -1,7 +1,7 @@
 //! Proves from the signer's feed that a batch has expired, so that one server suffices.
 //!
-//! Batches expire in large numbers, so they share ranges. A feed with many receipts is not
-//! downloaded: batches expire during an overload too. See `journal/proven-statements.md`.
+//! Batches expire in large numbers, so they share ranges. A feed with many receipts is
+//! downloaded only if no f + 1 validators can answer instead: batches expire during an overload too. See `journal/proven-statements.md`.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -48,9 +48,9 @@ impl Client {
             range.is_batch_expired(&key, parameters).then_some(Ok(true))
         };
         let is_required = self.list_confirming_validators().len() < self.get_confirmation_count();
-        let timeout = match is_required {
-            true => Duration::MAX,
-            false => DOWNLOAD_TIMEOUT,
+        let (timeout, max_receipt_count) = match is_required {
+            true => (Duration::MAX, usize::MAX),
+            false => (DOWNLOAD_TIMEOUT, MAX_RECEIPT_COUNT),
         };
         // The submission repeats its attempt after this error.
         let should_retry =
@@ -72,32 +72,28 @@ impl Client {
         }
         let overlaps =
             |other: &RangeInclusive<u64>| first_ms <= *other.end() && *other.start() <= last_ms;
-        if cache.unprovable_ms.as_ref().is_some_and(overlaps) {
+        if !is_required && cache.unprovable_ms.as_ref().is_some_and(overlaps) {
             return Ok(false);
         }
         let (_, latest_ms) = finality.get_latest_block();
-        let download = self.find_range_proof(
+        let download = self.find_range(
             RangeSubject::Feed(key.participant.get_feed()),
             RangeStart::TimeMs(first_ms.saturating_sub(MARGIN_MS).max(min_start_ms)),
             RangeEnd::TimeMs(last_ms.saturating_add(MARGIN_MS).min(latest_ms)),
-            MAX_RECEIPT_COUNT,
+            max_receipt_count,
         );
-        let previous_ms = cache.unprovable_ms.clone();
-        if !is_required {
-            // This also holds if statements end the submission during the download.
-            cache.unprovable_ms = Some(first_ms..=last_ms);
-        }
-        let proof = match tokio::time::timeout(timeout, download).await {
-            Ok(Ok(Some(proof))) => proof,
+        // This also holds if statements end the submission during the download.
+        let previous_ms = cache.unprovable_ms.replace(first_ms..=last_ms);
+        let range = match tokio::time::timeout(timeout, download).await {
+            Ok(Ok(Some(range))) => range,
             Ok(Err(error)) if should_retry(&error) => return Err(error),
-            _ => {
-                cache.unprovable_ms = Some(first_ms..=last_ms);
-                return Ok(false);
-            }
+            _ => return Ok(false),
         };
         cache.unprovable_ms = previous_ms;
-        let result = judge_range(&proof.contents);
-        cache.ranges.push_front(proof.contents);
+        let result = judge_range(&range);
+        // Only the latest range can be larger.
+        (cache.ranges).retain(|range| range.receipts().len() <= MAX_RECEIPT_COUNT);
+        cache.ranges.push_front(range);
         cache.ranges.truncate(MAX_RANGE_COUNT);
         result.unwrap_or(Ok(false))
     }

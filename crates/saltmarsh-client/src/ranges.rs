@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltmarsh_api::{MAX_PAGE_ENTRIES, RangeQuery, paths};
 use saltmarsh_types::{
-    BatchKey, Cursor, Encode, Finalization, Height, ProtocolVersion, RangePage, RangeProof,
-    RangeReceipt, RangeSubject, VerifiedFinalization, VerifiedRange,
+    BatchKey, Cursor, Encode, Finalization, Height, MAX_PROOF_FILE_BYTES, ProtocolVersion,
+    RangePage, RangeProof, RangeReceipt, RangeSubject, VerifiedFinalization, VerifiedRange,
 };
 
 use crate::hedge::ReadPolicy;
@@ -70,6 +70,16 @@ fn is_requested(query: &RangeQuery, own: &RangeReceipt) -> bool {
         && query.to_time_ms.is_none_or(|end| time_ms < end)
 }
 
+/// Extends `previous` by `page`, whose own contents are `range`.
+fn join_page(
+    previous: Option<VerifiedRange>,
+    page: &RangePage,
+    range: VerifiedRange,
+) -> VerifiedRange {
+    let joined = previous.map_or(Ok(range), |previous| previous.append_page(page));
+    joined.expect("the page has been verified from the range's end")
+}
+
 /// One response, which has been verified.
 pub(crate) struct CheckedPage {
     /// `None` if the request named a finalization.
@@ -91,32 +101,56 @@ pub(crate) struct RangeReader<'a> {
 }
 
 impl<'a> RangeReader<'a> {
+    /// A page has at most `page_limit` receipts.
     pub async fn open(
         client: &'a Client,
         subject: RangeSubject,
         start: RangeStart,
         end: RangeEnd,
+        page_limit: Option<u32>,
     ) -> Result<Self, ClientError> {
         let mut query = RangeQuery {
+            limit: page_limit,
             min_height: client.get_read_height(),
             ..RangeQuery::default()
         };
         match end {
-            RangeEnd::Height(height) => {
-                (query.cursor, query.to_height) =
-                    (Some(Cursor::from_height(height.next())), Some(height));
-            }
-            RangeEnd::TimeMs(time_ms) => {
-                (query.from_time_ms, query.to_time_ms) = (Some(time_ms), Some(time_ms))
+            RangeEnd::Height(height) => query.to_height = Some(height),
+            RangeEnd::TimeMs(time_ms) => query.to_time_ms = Some(time_ms),
+        }
+        let closing_query = RangeQuery {
+            cursor: query
+                .to_height
+                .map(|height| Cursor::from_height(height.next())),
+            from_time_ms: query.to_time_ms,
+            ..query
+        };
+        let mut whole_page = None;
+        match start {
+            RangeStart::Cursor(cursor) => query.cursor = Some(cursor),
+            // A first page without receipts needs a head too, which other servers can lack under the
+            // closing page's certificate. So it brings its own.
+            RangeStart::TimeMs(time_ms) => {
+                query.from_time_ms = Some(time_ms);
+                let first = client.get_advancing_page(subject, query, None, end).await?;
+                if end.is_reached(&first.range) {
+                    (query.cursor, query.from_time_ms) = (Some(first.page.cursor), None);
+                    whole_page = Some(first);
+                }
             }
         }
-        let closing = client.get_advancing_page(subject, query, None, end).await?;
+        let closing = match whole_page {
+            Some(page) => page,
+            None => {
+                let query = RangeQuery {
+                    min_height: client.get_read_height(),
+                    ..closing_query
+                };
+                client.get_advancing_page(subject, query, None, end).await?
+            }
+        };
         let certified = Arc::new(closing.range.finalization().clone());
         query.certified_height = Some(certified.header().height);
-        (query.cursor, query.from_time_ms) = match start {
-            RangeStart::Cursor(cursor) => (Some(cursor), None),
-            RangeStart::TimeMs(time_ms) => (None, Some(time_ms)),
-        };
         Ok(Self {
             client,
             end,
@@ -176,7 +210,8 @@ impl Client {
     /// Returns a verified proof of all receipts of `subject` from `start` to `end`. It needs protocol version 5.
     ///
     /// An account's range can end only before its next transfer, or at a certified checkpoint. Until
-    /// one of them follows `end`, this fails with `checkpoint_not_found`.
+    /// one of them follows `end`, this fails with `checkpoint_not_found`. A range that one file cannot
+    /// hold fails with [`ClientError::RangeTooLarge`].
     pub async fn get_range_proof(
         &self,
         subject: RangeSubject,
@@ -184,48 +219,50 @@ impl Client {
         end: RangeEnd,
     ) -> Result<CheckedRange, ClientError> {
         self.update_restart_history().await?;
-        let proof = self
-            .find_range_proof(subject, start, end, usize::MAX)
-            .await?;
-        Ok(proof.expect("no range has more receipts"))
+        let mut reader = RangeReader::open(self, subject, start, end, None).await?;
+        let finalization = reader.closing.finalization.clone();
+        let mut proof = RangeProof {
+            finalization: finalization.expect("the closing request names none"),
+            pages: Vec::new(),
+        };
+        // The page count takes one byte so far, and less than a `usize` later.
+        let (mut size_bytes, mut contents) = (proof.to_bytes().len() + size_of::<usize>(), None);
+        while let Some(checked) = reader.next_page().await? {
+            size_bytes += checked.page.to_bytes().len();
+            if size_bytes > MAX_PROOF_FILE_BYTES {
+                return Err(ClientError::RangeTooLarge(checked.page.cursor.height));
+            }
+            contents = Some(join_page(contents, &checked.page, checked.range));
+            proof.pages.push(checked.page);
+        }
+        Ok(CheckedRange {
+            file: proof.to_bytes().into(),
+            contents: contents.expect("a range has a page"),
+        })
     }
 
-    /// Like [`Self::get_range_proof`], but returns `None` beyond `max_receipt_count` receipts.
-    pub(crate) async fn find_range_proof(
+    /// Returns the contents of [`Self::get_range_proof`], or `None` beyond `max_receipt_count` receipts.
+    pub(crate) async fn find_range(
         &self,
         subject: RangeSubject,
         start: RangeStart,
         end: RangeEnd,
         max_receipt_count: usize,
-    ) -> Result<Option<CheckedRange>, ClientError> {
-        let mut reader = RangeReader::open(self, subject, start, end).await?;
+    ) -> Result<Option<VerifiedRange>, ClientError> {
         let page_limit = max_receipt_count
             .saturating_add(1)
             .min(MAX_PAGE_ENTRIES as usize);
-        reader.query.limit = Some(page_limit as u32);
-        let (mut pages, mut contents) = (Vec::new(), None::<VerifiedRange>);
+        let mut reader =
+            RangeReader::open(self, subject, start, end, Some(page_limit as u32)).await?;
+        let mut contents = None;
         while let Some(CheckedPage { page, range, .. }) = reader.next_page().await? {
-            let range = match contents {
-                Some(previous) => previous.append_page(&page),
-                None => Ok(range),
-            };
-            let range = range.expect("the page has been verified from the range's end");
+            let range = join_page(contents, &page, range);
             if range.receipts().len() > max_receipt_count {
                 return Ok(None);
             }
             contents = Some(range);
-            pages.push(page);
         }
-        let finalization = reader.closing.finalization;
-        let finalization = finalization.expect("the first request names none");
-        let proof = RangeProof {
-            finalization,
-            pages,
-        };
-        Ok(Some(CheckedRange {
-            file: proof.to_bytes().into(),
-            contents: contents.expect("a range has a page"),
-        }))
+        Ok(contents)
     }
 
     /// Returns a proof of the signer's feed during the whole validity of the batch with `key`.

@@ -9,25 +9,33 @@ use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
 use crate::{Client, ClientError, Request, Response};
 
 impl Client {
-    /// Returns the whole range of `query`, on which `confirmation_count` validators agree.
+    /// Returns the whole range of `query`, on which the validators of `confirmation` agree.
     pub(super) async fn get_confirmed_statement(
         &self,
         account: AccountId,
         query: StatementQuery,
+        confirmation: Confirmation,
     ) -> Result<StatementResponse, ClientError> {
         let mut query = StatementQuery {
             limit: query.limit.or(Some(MAX_PAGE_ENTRIES)),
             format: None,
             ..query
         };
-        let mut statement = self.get_statement_page(account, query, None).await?;
+        let mut statement = self
+            .get_statement_page(account, query, None, confirmation)
+            .await?;
         if is_open_ended(&query) {
             query.to_height = Some(statement.finalized_height);
         }
         while let Some(next_height) = statement.next_height {
             (query.from_height, query.from_time_ms) = (Some(next_height), None);
             let page = self
-                .get_statement_page(account, query, Some(statement.closing_balance))
+                .get_statement_page(
+                    account,
+                    query,
+                    Some(statement.closing_balance),
+                    confirmation,
+                )
                 .await?;
             statement.append_page(page);
         }
@@ -39,6 +47,7 @@ impl Client {
         account: AccountId,
         query: StatementQuery,
         opening_balance: Option<u64>,
+        confirmation: Confirmation,
     ) -> Result<StatementResponse, ClientError> {
         let query = StatementQuery {
             min_height: query.min_height.max(self.get_read_height()),
@@ -60,15 +69,22 @@ impl Client {
                     "account, from_height or opening_balance differs from the expected value",
                 ));
             }
-            if is_open_ended
-                && page.next_height.is_none()
-                && page.to_height != page.finalized_height
+            let end = (query.to_height).or(is_open_ended.then_some(page.finalized_height));
+            if page.to_height > page.finalized_height
+                || (page.next_height.is_none() && end.is_some_and(|end| end != page.to_height))
             {
-                return Err(response.build_error("the last page does not end at finalized_height"));
+                return Err(response.build_error(format!(
+                    "to_height {} is above finalized_height, or not the end of the range",
+                    page.to_height
+                )));
             }
             reconcile_page(&page).map_err(|reason| response.build_error(reason))?;
             self.accept_height(page.finalized_height, query.min_height, &response)
                 .await?;
+            let is_verified = self.shared.options.verify_proofs && self.pinned_validator.is_none();
+            if is_verified && query.to_time_ms > Some(self.shared.finality.get_latest_block().1) {
+                return Err(response.build_error("no final block has reached to_time_ms"));
+            }
             Ok(page)
         };
         // The result for each page is the number of pages that confirm it.
@@ -98,7 +114,7 @@ impl Client {
                 }
             }
         };
-        let policy = Confirmation::Configured.into();
+        let policy = confirmation.into();
         let (mut pages, required_count) = self
             .collect_on_demand(&request, policy, check_response, get_demand)
             .await?;

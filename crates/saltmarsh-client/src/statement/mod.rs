@@ -7,6 +7,7 @@ use saltmarsh_api::{StatementQuery, StatementResponse};
 use saltmarsh_types::AccountId;
 
 use self::confirmed::is_open_ended;
+use crate::confirmation::Confirmation;
 use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError};
 
@@ -23,11 +24,14 @@ impl Client {
         self.update_restart_history().await?;
         if is_open_ended(&query) && self.pinned_validator.is_none() {
             // An old statement is true as well, so it must not pass for the current one.
-            self.confirm_finalized_height().await?;
+            self.find_current_height().await?;
         }
-        let statement = match self.find_proven_statement(account, query).await? {
-            Some(statement) => statement,
-            None => self.get_confirmed_statement(account, query).await?,
+        let statement = match self.shared.options.verify_proofs && self.pinned_validator.is_none() {
+            true => self.get_verified_statement(account, query).await?,
+            false => {
+                self.get_confirmed_statement(account, query, Confirmation::Configured)
+                    .await?
+            }
         };
         if query.to_time_ms.is_some() {
             self.check_end_time(&statement).await?;
@@ -60,7 +64,7 @@ impl Client {
                 ..query
             };
             let page = self
-                .get_statement_page(statement.account, query, None)
+                .get_statement_page(statement.account, query, None, Confirmation::Configured)
                 .await?;
             match page.entries.first().map(|entry| &entry.transfer) {
                 Some(omitted) if omitted.timestamp_ms.saturating_add(lead_ms) > now_ms => {

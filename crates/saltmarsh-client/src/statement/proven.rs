@@ -2,14 +2,20 @@
 //!
 //! An account's range can always end at a certified checkpoint, but not after it. The later blocks
 //! therefore come from its owner's feed. See `journal/proven-statements.md`.
+//!
+//! A server decides which proofs it supplies. So blocks of protocol version 5 that lack one always need
+//! `confirmation_count` validators, however few endpoints the client has.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use saltmarsh_api::{
-    ErrorCode, FeedEntry, StatementEntry, StatementQuery, StatementResponse, paths,
+    ErrorCode, FeedEntry, NetworkResponse, ReadQuery, StatementEntry, StatementQuery,
+    StatementResponse, paths,
 };
 use saltmarsh_types::{AccountId, Cursor, Height, ParticipantId, RangeReceipt, RangeSubject};
 
+use crate::confirmation::Confirmation;
 use crate::hedge::ReadPolicy;
 use crate::ranges::{RangeEnd, RangeReader, RangeStart};
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
@@ -17,6 +23,9 @@ use crate::{Client, ClientError, Request, Response};
 
 /// With more receipts in the owner's feed since the checkpoint, f + 1 validators send fewer bytes.
 const MAX_FEED_RECEIPTS: usize = 10_000;
+/// A feed's head can be several blocks away, which a stalled network does not add. After this time, f + 1
+/// validators replace the feed.
+const FEED_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns a statement that starts at `from_height`, and has no block yet.
 fn open_statement(account: AccountId, from_height: Height, balance: u64) -> StatementResponse {
@@ -66,53 +75,75 @@ fn build_height_query(heights: RangeInclusive<Height>) -> StatementQuery {
 }
 
 impl Client {
-    /// Returns `None` if no block of the statement can be proven, or if the bounds contradict each other.
-    pub(super) async fn find_proven_statement(
+    /// Proves what it can of the statement, and has validators confirm the rest.
+    pub(super) async fn get_verified_statement(
         &self,
         account: AccountId,
         query: StatementQuery,
-    ) -> Result<Option<StatementResponse>, ClientError> {
-        if !self.shared.options.verify_proofs || self.pinned_validator.is_some() {
-            return Ok(None);
-        }
-        // This brings the epoch and the checkpoint up to date.
-        let latest_height = self.get_finalized_height().await?;
-        let latest = self.shared.finality.get_latest_finalization();
-        let Some((first, latest)) = self.find_first_proven_cursor().zip(latest) else {
-            return Ok(None);
+    ) -> Result<StatementResponse, ClientError> {
+        let latest_height = self.wait_for_bounds(query).await?;
+        let first = match self.find_first_proven_cursor() {
+            Some(first) => first,
+            None => {
+                let read = self.get_confirmed_statement(account, query, Confirmation::Configured);
+                let statement = read.await?;
+                // The statement's certificates reveal an upgrade that its server had withheld.
+                match self.find_first_proven_cursor() {
+                    Some(_) => return Box::pin(self.get_verified_statement(account, query)).await,
+                    None => return Ok(statement),
+                }
+            }
         };
-        let checkpoint_height = latest.header().checkpoint_height;
-        if checkpoint_height < first.height.max(Height(1)) || query.min_height > Some(latest_height)
-        {
-            return Ok(None);
-        }
         let heights = self.resolve_heights(account, query, latest_height).await?;
-        let Some((from_height, to_height)) = heights.filter(|(_, end)| *end >= first.height) else {
-            return Ok(None);
+        let Some((from_height, to_height)) = heights else {
+            // An honest server names the contradiction in its error.
+            self.get_confirmed_statement(account, query, Confirmation::Configured)
+                .await?;
+            return (self.get_confirmed_statement(account, query, Confirmation::Full)).await;
         };
-        let proven_heights = from_height.max(first.height)..=to_height;
-        let result = self.prove_statement(account, proven_heights, checkpoint_height);
-        let mut statement = match result.await {
-            // The account is newer than the checkpoint.
-            Err(error) if error.code() == Some(ErrorCode::CheckpointNotFound) => return Ok(None),
-            result => result?,
+        let confirm_heights = |heights, confirmation| {
+            self.get_confirmed_statement(account, build_height_query(heights), confirmation)
         };
-        if statement.to_height < to_height {
-            let first_height = from_height.max(statement.to_height.next());
-            let query = build_height_query(first_height..=to_height);
-            let recent = self.get_confirmed_statement(account, query).await?;
-            statement = match first_height > statement.to_height.next() {
-                true => recent,
-                false => self.join_statements(statement, recent)?,
-            };
+        if to_height < first.height {
+            return confirm_heights(from_height..=to_height, Confirmation::Configured).await;
         }
+        let heights = from_height.max(first.height)..=to_height;
+        let proven = self.prove_statement(account, heights.clone(), first.height);
+        let mut statement = match proven.await? {
+            Some(proven) if proven.to_height == to_height => proven,
+            Some(proven) if proven.to_height >= proven.from_height => {
+                let recent =
+                    confirm_heights(proven.to_height.next()..=to_height, Confirmation::Full);
+                self.join_statements(proven, recent.await?)?
+            }
+            _ => confirm_heights(heights, Confirmation::Full).await?,
+        };
         if from_height < first.height {
-            let query = build_height_query(from_height..=first.height.previous());
-            let earlier = self.get_confirmed_statement(account, query).await?;
+            let heights = from_height..=first.height.previous();
+            let earlier = confirm_heights(heights, Confirmation::Configured).await?;
             statement = self.join_statements(earlier, statement)?;
         }
         statement.finalized_height = self.min_height();
-        Ok(Some(statement))
+        Ok(statement)
+    }
+
+    /// Returns a verified height that reaches those of `query`. That brings the epoch and the checkpoint
+    /// up to date.
+    async fn wait_for_bounds(&self, query: StatementQuery) -> Result<Height, ClientError> {
+        let min_height = (self.get_read_height())
+            .max(query.min_height)
+            .max(query.to_height);
+        let request = Request::new(paths::NETWORK, &[], ReadQuery { min_height });
+        let check_response = |response: Response| async move {
+            let NetworkResponse {
+                finalized_height, ..
+            } = response.parse_json()?;
+            self.accept_height(finalized_height, min_height, &response)
+                .await?;
+            Ok(finalized_height)
+        };
+        self.execute_read(&request, ReadPolicy::default(), check_response)
+            .await
     }
 
     /// One part is proven, so the balances differ only if all validators of the other have lied.
@@ -131,31 +162,65 @@ impl Client {
         Ok(earlier)
     }
 
-    /// Returns the statement of `heights`. It ends at `checkpoint_height` instead, possibly before its
-    /// start, if the owner's feed has too many later receipts.
+    /// Returns the statement of `heights`, which start at or above `first_height` of protocol version 5.
+    /// It ends at the checkpoint instead, possibly before its start, if validators can confirm the later
+    /// blocks faster. It is `None` if the account has neither a checkpoint nor a transfer.
     async fn prove_statement(
         &self,
         account: AccountId,
         heights: RangeInclusive<Height>,
-        checkpoint_height: Height,
-    ) -> Result<StatementResponse, ClientError> {
+        first_height: Height,
+    ) -> Result<Option<StatementResponse>, ClientError> {
         let (from_height, to_height) = heights.into_inner();
-        let last_height = to_height.min(checkpoint_height);
+        let latest = self.shared.finality.get_latest_finalization();
+        let checkpoint_height =
+            latest.map_or(Height(0), |latest| latest.header().checkpoint_height);
+        let last_height = to_height.min(checkpoint_height.max(first_height.previous()));
+        let genesis_start = self.find_genesis_start(account);
+        let genesis_start = genesis_start.filter(|_| first_height == Height(0));
         let account_heights = from_height.min(last_height.next())..=last_height;
-        let (mut statement, owner) = self.read_account_range(account, account_heights).await?;
+        let start = match genesis_start {
+            Some(start) if last_height == Height(0) => Some(start),
+            _ => match self.read_account_range(account, account_heights).await {
+                Err(error) if error.code() == Some(ErrorCode::CheckpointNotFound) => genesis_start,
+                result => Some(result?),
+            },
+        };
+        let Some((mut statement, owner)) = start else {
+            return Ok(None);
+        };
         statement.from_height = from_height;
-        if last_height < to_height {
-            let start = RangeStart::Cursor(Cursor::from_height(last_height.next()));
-            let (feed, end) = (RangeSubject::Feed(owner), RangeEnd::Height(to_height));
-            if let Some(proof) = self
-                .find_range_proof(feed, start, end, MAX_FEED_RECEIPTS)
-                .await?
-            {
-                apply_receipts(&mut statement, proof.contents.receipts());
-                statement.to_height = to_height;
+        if statement.to_height == to_height {
+            return Ok(Some(statement));
+        }
+        let start = RangeStart::Cursor(Cursor::from_height(statement.to_height.next()));
+        let (feed, end) = (RangeSubject::Feed(owner), RangeEnd::Height(to_height));
+        if self.can_outvote_faults() {
+            let download = self.find_range(feed, start, end, MAX_FEED_RECEIPTS);
+            match tokio::time::timeout(FEED_TIMEOUT, download).await {
+                Ok(Ok(Some(range))) => apply_receipts(&mut statement, range.receipts()),
+                Ok(Err(error)) => return Err(error),
+                Ok(Ok(None)) | Err(_) => return Ok(Some(statement)),
+            }
+        } else {
+            let mut reader = RangeReader::open(self, feed, start, end, None).await?;
+            while let Some(page) = reader.next_page().await? {
+                apply_receipts(&mut statement, page.range.receipts());
             }
         }
-        Ok(statement)
+        statement.to_height = to_height;
+        Ok(Some(statement))
+    }
+
+    /// Returns the statement of block 0 and the owner, if `account` is in the genesis.
+    fn find_genesis_start(&self, account: AccountId) -> Option<(StatementResponse, ParticipantId)> {
+        let mut end = 0;
+        let range = self.genesis().fields().accounts.iter().find(|range| {
+            end += range.account_count;
+            account.0 < end
+        })?;
+        let statement = open_statement(account, Height(0), range.initial_balance);
+        Some((statement, range.owner))
     }
 
     /// Also returns the account's owner. It keeps no page, because those are larger than their entries.
@@ -167,7 +232,10 @@ impl Client {
         let (from_height, to_height) = heights.into_inner();
         let start = RangeStart::Cursor(Cursor::from_height(from_height));
         let (subject, end) = (RangeSubject::Account(account), RangeEnd::Height(to_height));
-        let (mut reader, mut result) = (RangeReader::open(self, subject, start, end).await?, None);
+        let (mut reader, mut result) = (
+            RangeReader::open(self, subject, start, end, None).await?,
+            None,
+        );
         while let Some(page) = reader.next_page().await? {
             let balances = page.range.balances();
             let balances = balances.expect("a page has a receipt or ends the range");

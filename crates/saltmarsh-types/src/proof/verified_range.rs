@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use crate::header::compute_header_hash;
 use crate::{
-    BatchKey, ClaimedHeader, Cursor, Entry, FeedHead, HeadClaim, Height, Parameters, ParticipantId,
-    Proof, ProofError, RangePage, RangeProof, RangeSubject, Receipt, Start, TrustAnchor,
-    VerifiedFinalization, VerifiedProof,
+    BatchKey, ClaimedHeader, Cursor, Entry, FeedHead, HeadClaim, HeaderVersion, Height, Parameters,
+    ParticipantId, Proof, ProofError, RangePage, RangeProof, RangeSubject, Receipt, Start,
+    TrustAnchor, VerifiedFinalization, VerifiedProof,
 };
 
 /// A final receipt in a range.
@@ -254,11 +254,13 @@ impl VerifiedRange {
     }
 
     /// Whether the range shows that the batch with `key` has not executed and never will. `parameters` are
-    /// those of any epoch.
+    /// those of any epoch. A range that protocol version 1 has certified shows none, because its validator
+    /// set does not state the validity of batches.
     pub fn is_batch_expired(&self, key: &BatchKey, parameters: &Parameters) -> bool {
         let validity_ms = parameters.get_validity_range(&key.id);
         let covers_start = |start_ms| start_ms <= *validity_ms.start();
-        self.subject == RangeSubject::Feed(key.participant.get_feed())
+        self.finalization.header().version != HeaderVersion::V1
+            && self.subject == RangeSubject::Feed(key.participant.get_feed())
             && self.find_start_time_ms().is_some_and(covers_start)
             && self.find_end_time_ms() > Some(*validity_ms.end())
             && self

@@ -277,3 +277,43 @@ fn oversized_proof_file_is_refused_before_decoding() {
         "proof size 268435457 exceeds",
     );
 }
+
+/// The batch could execute after the outage if `batch_ttl_ms` exceeds the default, which a set of version 1 lacks.
+#[test]
+fn blocks_around_an_outage_prove_no_expiry_under_protocol_version_1() {
+    for (protocol_version, is_proven) in [(ProtocolVersion::V1, false), (ProtocolVersion::V2, true)]
+    {
+        let network = TestNetwork::new(&TestConfig {
+            protocol_version,
+            ..TestConfig::default()
+        });
+        let mut chain = TestChain::new(&network.genesis);
+        let start_ms = network.genesis.fields().timestamp_ms;
+        for offset_ms in [1, 100_000] {
+            chain.append_block_with(Vec::new(), Vec::new(), |header| {
+                header.timestamp_ms = start_ms + offset_ms;
+            });
+        }
+        let key = BatchKey {
+            id: build_batch_id(start_ms + 10_000, 0),
+            participant: ParticipantId(0),
+        };
+        let proof = chain.prove_blocks(2, &[1, 2]);
+        let page = RangePage {
+            claims: proof.claims,
+            subject: RangeSubject::Feed(key.participant),
+            cursor: Cursor::from_height(Height(2)),
+            entries: Vec::new(),
+            head: None,
+        };
+        let anchor = TrustAnchor::from_validator_set(network.validators().clone());
+        let range = anchor.verify_range(&RangeProof {
+            finalization: proof.finalization,
+            pages: vec![page],
+        });
+        let is_expired = range
+            .unwrap()
+            .is_batch_expired(&key, &Parameters::default());
+        assert_eq!(is_expired, is_proven, "{protocol_version:?}");
+    }
+}

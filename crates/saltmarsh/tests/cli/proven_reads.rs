@@ -193,6 +193,186 @@ async fn statement_joins_proofs_with_earlier_versions_and_with_the_end_of_a_busy
     );
 }
 
+/// Returns a client whose only server omits all entries from unproven statements, and first asks
+/// `find_response` for the answer to each request.
+async fn connect_to_forger(
+    network: &Network,
+    find_response: impl Fn(&mut Request<Incoming>) -> Option<Response<Full<bytes::Bytes>>>
+    + Clone
+    + Send
+    + 'static,
+) -> Client {
+    let forward = move |url, mut request: Request<Incoming>| {
+        let own_response = find_response(&mut request);
+        async move {
+            if let Some(response) = own_response {
+                return Ok(response);
+            }
+            let (mut head, body) = forward_request(url, request, false).await?.into_parts();
+            let mut body = body.collect().await?.to_bytes();
+            if let Ok(page) = serde_json::from_slice::<StatementResponse>(&body) {
+                let forged = StatementResponse {
+                    closing_balance: page.opening_balance,
+                    total_credits: 0,
+                    total_debits: 0,
+                    entries: Vec::new(),
+                    ..page
+                };
+                body = serde_json::to_vec(&forged)?.into();
+                head.headers.remove(http::header::CONTENT_LENGTH);
+            }
+            Ok(Response::from_parts(head, Full::new(body)))
+        }
+    };
+    connect_to_one_server(network, TIMEOUT, forward).await
+}
+
+fn build_json_response(status: u16, body: &impl serde::Serialize) -> Response<Full<bytes::Bytes>> {
+    let body = Full::new(serde_json::to_vec(body).unwrap().into());
+    Response::builder().status(status).body(body).unwrap()
+}
+
+fn build_query_until(to_height: Height) -> StatementQuery {
+    StatementQuery {
+        to_height: Some(to_height),
+        ..StatementQuery::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_server_cannot_forge_a_statement_by_refusing_its_proof_or_understating_its_height() {
+    let network = start_version_5_network(4, 60_000);
+    let bank = load_participant(&network, 0);
+    let height = send_mixed_batch(&bank).await.cursor.height;
+    wait_for_checkpoint(bank.client(), height).await;
+    let client = connect_to_forger(&network, |request| {
+        let error = api::ErrorResponse::new(api::ErrorCode::CheckpointNotFound, "no checkpoint");
+        let is_proof = request.uri().path().starts_with("/v1/proofs/statements");
+        is_proof.then(|| build_json_response(404, &error))
+    });
+    let query = build_query_until(height);
+    check_statement(&network, &client.await, query).await;
+
+    let genesis = &network.generated.genesis;
+    let description = api::NetworkResponse::new(genesis, genesis.validator_set(), Height(1));
+    let client = connect_to_forger(&network, move |request| {
+        let has_no_minimum = request.uri().query().is_none_or(str::is_empty);
+        (request.uri().path() == api::paths::NETWORK && has_no_minimum)
+            .then(|| build_json_response(200, &description))
+    });
+    check_statement(&network, &client.await, query).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_server_proves_statements_without_a_checkpoint_and_with_a_busy_feed() {
+    let mut network = Network::generate(4, |spec| {
+        spec.parameters.checkpoint_interval_blocks = 100_000;
+    });
+    network.start_validators();
+    let (bank, client) = (
+        load_participant(&network, 0),
+        connect_to_forger(&network, |_| None).await,
+    );
+    for transfer_count in [1, 11_000] {
+        let transfers = vec![build_transfer(3, 4, 1); transfer_count];
+        let results = bank.send_transfers(&transfers).await;
+        assert!(results.iter().all(Result::is_ok));
+        let height = send_mixed_batch(&bank).await.cursor.height;
+        check_ranges(&network, &client, &[Height(0), height]).await;
+    }
+    let unused = client.get_statement(AccountId(9), StatementQuery::default());
+    assert_eq!(unused.await.unwrap().closing_balance, INITIAL_BALANCE);
+
+    // Nothing proves that a later account has no transfer, and a faulty server can say so of any.
+    let authority = Participant::from_config_file(network.get_path("authority.toml")).unwrap();
+    let (account, opening) = authority.open_accounts(bank.id(), 1).await.unwrap();
+    let query = build_query_until(opening.cursor.height);
+    let result = client.get_statement(account, query).await;
+    assert!(matches!(result, Err(ClientError::Unconfirmed { .. })));
+    let confirmed = bank.client().get_statement(account, query).await;
+    assert_eq!(confirmed.unwrap().closing_balance, 0);
+    let issuance = authority.issue_funds(account, 5, None).await.unwrap();
+    let query = build_query_until(issuance.cursor.height);
+    let statement = client.get_statement(account, query).await.unwrap();
+    assert_eq!((statement.entries.len(), statement.closing_balance), (1, 5));
+}
+
+/// With over 4,096 participants, the last block of a stalled network lacks the heads of most feeds.
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_confirm_the_end_of_a_statement_while_no_head_follows_it() {
+    let mut network = Network::generate(4, |spec| {
+        spec.parameters.checkpoint_interval_blocks = 128;
+    });
+    network.start_validators();
+    let bank = load_participant(&network, 0);
+    wait_for_checkpoint(bank.client(), Height(1)).await;
+    let height = send_mixed_batch(&bank).await.cursor.height;
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let mut options = ClientOptions::from_file(&file).unwrap();
+    let genesis = network.generated.genesis.clone();
+    for (endpoint, member) in (options.endpoints.iter_mut()).zip(genesis.validator_set().members())
+    {
+        let url = member.api_url.clone();
+        let handle_request = move |request: Request<Incoming>| {
+            let url = url.clone();
+            async move {
+                let error = api::ErrorResponse::new(api::ErrorCode::HeightNotReached, "no head");
+                match request.uri().path().starts_with("/v1/proofs/feeds") {
+                    true => Ok(build_json_response(503, &error)),
+                    false => forward_request(url, request, false).await,
+                }
+            }
+        };
+        endpoint.url = Some(start_proxy(handle_request).await);
+    }
+    let client = Client::new(genesis, options).unwrap();
+    check_statement(&network, &client, build_query_until(height)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_server_proves_the_expiry_of_a_busy_participants_batch() {
+    let network = start_version_5_network(4, 10_000);
+    let bank = load_participant(&network, 0);
+    let transfers = vec![build_transfer(3, 4, 1); 3000];
+    let executed = bank.send_transfers(&transfers).await.remove(0).unwrap();
+    let key = BatchKey {
+        id: build_batch_id(executed.timestamp_ms, 0),
+        ..executed.batch_key
+    };
+    let client = connect_to_forger(&network, |_| None).await;
+    let result = client.wait_for_batch(key).await;
+    assert_eq!(result, Err(SubmitError::Expired(key)));
+}
+
+/// Validators keep the heads of 32 blocks, so no other page can follow under that certificate.
+#[tokio::test(flavor = "multi_thread")]
+async fn expiry_is_proven_although_the_first_page_has_an_old_certificate() {
+    let network = start_version_5_network(1, 3000);
+    let observer = load_participant(&network, 0).client().clone();
+    let key = BatchKey {
+        id: observer.generate_batch_id().await.unwrap(),
+        participant: ParticipantId(0),
+    };
+    let result = observer.wait_for_batch(key).await;
+    assert_eq!(result, Err(SubmitError::Expired(key)));
+    let delay_pages = move |url, request: Request<Incoming>| {
+        let (observer, path) = (observer.clone(), request.uri().path().to_owned());
+        async move {
+            let response = forward_request(url, request, false).await?;
+            if path.starts_with("/v1/proofs/feeds") && response.status().is_success() {
+                let min_height = Height(observer.get_finalized_height().await?.0 + 33);
+                while observer.get_finalized_height().await? < min_height {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            }
+            Ok(response)
+        }
+    };
+    let client = connect_to_one_server(&network, TIMEOUT, delay_pages).await;
+    let range = client.get_expiry_proof(key).await.unwrap().contents;
+    assert!(range.is_batch_expired(&key, client.genesis().parameters()));
+}
+
 /// Applies `edit` to each page of a range proof that has entries.
 async fn edit_pages(
     url: String,
@@ -287,7 +467,7 @@ async fn one_server_proves_expiries_and_cannot_invent_one() {
     }
     assert_eq!(
         request_count.load(Ordering::Relaxed),
-        2,
+        1,
         "the batches share one range"
     );
 
