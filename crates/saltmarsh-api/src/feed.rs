@@ -290,6 +290,10 @@ pub struct StatementResponse {
     pub finalized_height: Height,
 }
 
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
 impl StatementResponse {
     /// Extends this statement with `page`, which starts at `next_height`.
     pub fn append_page(&mut self, mut page: Self) {
@@ -313,8 +317,9 @@ impl StatementResponse {
     /// Returns the header and the opening row of [`Self::format_csv`].
     pub fn format_csv_opening(&self) -> String {
         format!(
-            "account,record,height,index,timestamp_ms,participant,batch_id,transfer_index,payer,payee,reference,debit,credit,balance\n\
-             {},opening,{},,,,,,,,,,,{}\n",
+            "account,record,height,index,timestamp_ms,participant,batch_id,transfer_index,payer,payee,reference,debit,credit,balance,\
+             hold_cursor,deadline_ms,message_digest,original_reference,is_linked\n\
+             {},opening,{},,,,,,,,,,,{},,,,,\n",
             self.account, self.from_height, self.opening_balance
         )
     }
@@ -333,14 +338,19 @@ impl StatementResponse {
                 payee,
                 ..
             } = transfer;
-            let reference = transfer
-                .reference
-                .map(|reference| reference.to_string())
-                .unwrap_or_default();
+            let reference = format_optional(transfer.reference);
+            let options = [
+                format_optional(transfer.hold_cursor),
+                format_optional(transfer.deadline_ms),
+                format_optional(transfer.message_digest),
+                format_optional(transfer.original_reference),
+                transfer.is_linked.to_string(),
+            ];
             let [debit, credit] = transfer.get_debit_and_credit(account);
             csv += &format!(
                 "{account},transfer,{height},{index},{timestamp_ms},{participant},{batch_id},{transfer_index},\
-                 {payer},{payee},{reference},{debit},{credit},{balance}\n"
+                 {payer},{payee},{reference},{debit},{credit},{balance},{}\n",
+                options.join(",")
             );
         }
         csv
@@ -349,7 +359,7 @@ impl StatementResponse {
     /// Returns the closing row of [`Self::format_csv`].
     pub fn format_csv_closing(&self) -> String {
         format!(
-            "{},closing,{},,,,,,,,,{},{},{}\n",
+            "{},closing,{},,,,,,,,,{},{},{},,,,,\n",
             self.account,
             self.to_height,
             self.total_debits,

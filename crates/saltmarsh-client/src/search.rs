@@ -33,16 +33,17 @@ impl FoundTransfers {
         self.entries.iter().any(|entry| entry.outcome.is_settled())
     }
 
-    /// Returns a hold without a closing resolution. It is open or has expired, which
-    /// [`Participant::wait_for_hold`](crate::Participant::wait_for_hold) decides.
+    /// Returns the hold with the latest deadline among those without a closing resolution. It is open or
+    /// has expired, which [`Participant::wait_for_hold`](crate::Participant::wait_for_hold) decides.
     pub fn find_unresolved_hold(&self) -> Option<&FeedEntry> {
+        // A resolution that only its signer sees leaves the hold open.
         let is_resolved = |cursor| {
-            self.entries
-                .iter()
-                .any(|entry| entry.hold_cursor == Some(cursor))
+            (self.entries.iter())
+                .any(|entry| entry.hold_cursor == Some(cursor) && entry.outcome.is_shared())
         };
         (self.entries.iter())
-            .find(|entry| entry.outcome == Outcome::Held && !is_resolved(entry.cursor))
+            .filter(|entry| entry.outcome == Outcome::Held && !is_resolved(entry.cursor))
+            .max_by_key(|entry| entry.deadline_ms)
     }
 }
 

@@ -94,6 +94,15 @@ impl Outcome {
         Self::HoldRejected,
     ];
 
+    pub fn get_effect(self) -> Effect {
+        match self {
+            Self::Settled => Effect::Settled,
+            Self::Held => Effect::Held,
+            _ => Effect::Rejected,
+        }
+    }
+
+    /// A transfer that has not settled can be held, so only [`Self::get_effect`] identifies a rejection.
     pub fn is_settled(self) -> bool {
         self == Self::Settled
     }
@@ -112,6 +121,16 @@ impl Outcome {
             Self::DuplicateReference | Self::StaleGuard | Self::GuardMismatch | Self::GuardRequired
         )
     }
+}
+
+/// What an [`Outcome`] means for the payment. Whoever reports or counts outcomes matches on this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    Settled,
+    /// No funds have moved, but an acceptance can move them until the deadline.
+    Held,
+    /// This receipt moved no funds, and never will.
+    Rejected,
 }
 
 impl std::fmt::Display for Outcome {

@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use saltmarsh_api::{Execution, OperationJson};
 pub use saltmarsh_payment_file::format_timestamp;
 use saltmarsh_payment_file::input::AmountFormat;
-use saltmarsh_types::{AccountId, Genesis, Outcome, ParticipantId, Transfer};
+use saltmarsh_types::{AccountId, Effect, Genesis, Outcome, ParticipantId, Transfer};
 use serde::Serialize;
 
 /// Prints a formatted line and returns a [`Result`].
@@ -119,10 +119,10 @@ pub fn format_execution_block(execution: &Execution) -> String {
 }
 
 pub fn format_outcome(outcome: Outcome) -> String {
-    match outcome {
-        Outcome::Settled => "SETTLED".into(),
-        Outcome::Held => "HELD, NOT PAID: no funds moved".into(),
-        reason => format!("REJECTED ({reason}): no funds moved"),
+    match outcome.get_effect() {
+        Effect::Settled => "SETTLED".into(),
+        Effect::Held => "HELD, NOT PAID: only an acceptance moves the funds".into(),
+        Effect::Rejected => format!("REJECTED ({outcome}): no funds moved"),
     }
 }
 

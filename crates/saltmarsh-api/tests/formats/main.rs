@@ -144,12 +144,12 @@ fn statement_csv_has_opening_and_closing_rows() {
     };
     let csv = statement.format_csv();
     let expected = [
-        "1,opening,3,,,,,,,,,,,100",
-        &format!("1,transfer,4,2,99,0,{batch_id},0,1,8,,30,0,70"),
-        "1,closing,5,,,,,,,,,30,0,70",
+        "1,opening,3,,,,,,,,,,,100,,,,,",
+        &format!("1,transfer,4,2,99,0,{batch_id},0,1,8,,30,0,70,,,,,false"),
+        "1,closing,5,,,,,,,,,30,0,70,,,,,",
     ];
     assert_eq!(Vec::from_iter(csv.lines().skip(1)), expected);
-    assert!(csv.lines().all(|line| line.split(',').count() == 14));
+    assert!(csv.lines().all(|line| line.split(',').count() == 19));
 }
 
 proptest! {

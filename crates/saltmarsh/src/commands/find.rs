@@ -47,6 +47,15 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     if let Some((path, proof)) = proof_file {
         write_proof_output(path, &proof.file)?;
     }
+    let hold = found.find_unresolved_hold();
+    // The search has every resolution up to its last block.
+    let has_open_hold = match hold {
+        Some(hold) => {
+            let last_block = client.get_block(found.to_height, false).await?;
+            hold.deadline_ms >= Some(last_block.header.timestamp_ms)
+        }
+        None => false,
+    };
     let report = json!({
         "reference": reference,
         "entries": found.entries,
@@ -71,11 +80,12 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
             found.to_height,
             found.entries.len()
         )?;
-        if let Some(hold) = found.find_unresolved_hold() {
-            let cursor = hold.cursor;
-            print_line!(
-                "The hold at {cursor} is open or has expired; `hold wait {cursor}` shows which"
-            )?;
+        match hold.map(|hold| hold.cursor) {
+            Some(cursor) if has_open_hold => {
+                print_line!("The hold at {cursor} is open; `hold wait {cursor}` shows how it ends")?
+            }
+            Some(cursor) => print_line!("The hold at {cursor} has expired unpaid")?,
+            None => {}
         }
         proof_file.map_or(Ok(()), |(path, _)| print_line!("Wrote {}", path.display()))
     })?;
@@ -97,7 +107,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(match found.entries[..] {
         [] => exit::NOT_FOUND,
         _ if found.has_settled_entry() => 0,
-        _ if found.find_unresolved_hold().is_some() => exit::UNRESOLVED,
+        _ if has_open_hold => exit::UNRESOLVED,
         _ => exit::REJECTED,
     }))
 }

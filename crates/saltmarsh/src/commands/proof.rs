@@ -1,10 +1,11 @@
 //! `saltmarsh proof`: downloads a proof, verifies it and writes it to a file.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::files::read_json_document;
-use saltmarsh_api::{BundleRequest, ClaimRequest, MAX_BUNDLE_CLAIMS};
+use saltmarsh_api::{BlockSelector, BundleRequest, ClaimRequest, MAX_BUNDLE_CLAIMS};
 use saltmarsh_client::{CheckedRange, Client, RangeEnd, RangeStart};
 use saltmarsh_types::{
     AccountId, BatchKey, Cursor, Height, Outcome, ParticipantId, RangeSubject, VerifiedFinalization,
@@ -14,6 +15,8 @@ use super::batch::BatchArguments;
 use crate::connection::ConnectionArguments;
 use crate::output_file::write_proof_output;
 use crate::parsers::{parse_signer, parse_time_ms};
+
+const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -247,8 +250,44 @@ async fn download_hold_proof(
         .filter(|own| own.cursor == cursor && own.receipt.outcome == Outcome::Held)
         .and_then(|own| own.receipt.transfer()?.options.deadline_ms)
         .with_context(|| format!("{subject} has no hold at cursor {cursor}"))?;
-    let end = RangeEnd::TimeMs(deadline_ms + 1);
+    let end = wait_for_hold_end(client, subject, cursor, deadline_ms).await?;
     Ok(client.get_range_proof(subject, start, end).await?)
+}
+
+/// Returns the end of a range that shows the result of the hold at `cursor`. On a stalled network, it
+/// returns once the deadline should have passed.
+async fn wait_for_hold_end(
+    client: &Client,
+    subject: RangeSubject,
+    cursor: Cursor,
+    deadline_ms: u64,
+) -> Result<RangeEnd> {
+    let (mut next_cursor, mut local_deadline) = (cursor, None);
+    loop {
+        let header = client.get_block(BlockSelector::Latest, false).await?.header;
+        let remaining_time = Duration::from_millis(deadline_ms.saturating_sub(header.timestamp_ms));
+        if Instant::now() >= *local_deadline.get_or_insert(Instant::now() + remaining_time)
+            || remaining_time.is_zero()
+        {
+            return Ok(RangeEnd::TimeMs(deadline_ms + 1));
+        }
+        if next_cursor.height <= header.height {
+            let (start, end) = (
+                RangeStart::Cursor(next_cursor),
+                RangeEnd::Height(header.height),
+            );
+            let range = client.get_range_proof(subject, start, end).await?.contents;
+            let resolution = range.receipts().iter().find(|own| {
+                let hold_cursor = own.receipt.decision().map(|decision| decision.hold_cursor);
+                hold_cursor == Some(cursor) && own.receipt.outcome.is_shared()
+            });
+            if let Some(own) = resolution {
+                return Ok(RangeEnd::Height(own.cursor.height));
+            }
+            next_cursor = range.cursors().end;
+        }
+        tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+    }
 }
 
 fn write_proof(path: &Path, file: &[u8], finalization: &VerifiedFinalization) -> Result<()> {

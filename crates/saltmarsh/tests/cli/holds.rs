@@ -1,14 +1,16 @@
 //! Holds and resolutions on real validators: the HTTP API, proofs, snapshots and the audit.
 
+use std::time::Duration;
+
 use saltmarsh_api::{BatchJson, Execution};
-use saltmarsh_client::Participant;
+use saltmarsh_client::{Participant, parse_reference};
 use saltmarsh_types::Outcome::*;
 use saltmarsh_types::testing::{build_hold, build_transfer};
 use saltmarsh_types::{Batch, BatchContent, BatchId, Cursor, Resolution};
 use serde_json::{Value, json};
 
 use crate::sdk::load_participant;
-use crate::support::{Network, wait_until};
+use crate::support::{EXPIRING_HOLD_TIMEOUT, Network, build_command, wait_until};
 use crate::version_5::{BALANCE, start_version_5_network};
 
 async fn generate_id(participant: &Participant) -> BatchId {
@@ -136,7 +138,41 @@ async fn only_the_acceptance_of_a_hold_is_proven_and_listed_as_a_payment() {
     }
     network.cluster.stop_all();
     let audit = "audit validators/0/data --genesis genesis.json";
-    network.run_command(audit).assert_result(0, "");
+    let totals = "7, of which 2 opened a hold and 4 rejected";
+    network.run_command(audit).assert_result(0, totals);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proof_of_a_hold_awaits_its_result() {
+    let network = start_version_5_network(1, 600_000);
+    let [bank_a, bank_b] = [0, 1].map(|index| load_participant(&network, index));
+    let id = generate_id(&bank_a).await;
+    let holds =
+        [(1, Duration::from_secs(600)), (2, EXPIRING_HOLD_TIMEOUT)].map(|(amount, timeout)| {
+            let deadline_ms = id.timestamp_ms() + timeout.as_millis() as u64;
+            let reference = parse_reference(&format!("HOLD-{amount}"));
+            build_hold(0, 250, amount, deadline_ms).with_reference(reference)
+        });
+    let held = execute_content(&bank_a, id, BatchContent::Transfers(holds.to_vec())).await;
+    let [accepted, expired] = [0, 1].map(|index| get_cursor(&held, index));
+    let arguments = format!("proof hold {accepted} --output accepted.bin");
+    let command = build_command(network.directory.path(), &arguments).spawn();
+    download_proof(&network, &format!("hold {expired}"));
+    run_verifier(&network, &format!("--expect-expired-hold {expired}"), 0);
+    (network.run_command("find HOLD-1")).assert_result(4, "is open");
+    (network.run_command("find HOLD-2")).assert_result(3, "has expired unpaid");
+
+    resolve_holds(
+        &bank_b,
+        &[Resolution::new(accepted, holds[0].clone(), None)],
+    )
+    .await;
+    assert!(command.unwrap().wait().unwrap().success());
+    let report = network.get_json("verify accepted.bin --genesis genesis.json --expect-amount 1");
+    assert_eq!(report["range"]["holds"][0]["result"], "accepted");
+    let statement = network.run_command("statement 0 --csv");
+    let deadline_ms = holds[0].options.deadline_ms.unwrap();
+    statement.assert_result(0, &format!(",{accepted},{deadline_ms},,,false\n"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

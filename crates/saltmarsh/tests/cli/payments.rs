@@ -235,7 +235,7 @@ fn feed_resumes_after_a_cursor_and_the_statement_reconciles() {
         .run_command("statement 300 --csv --from-time 2020-01-01")
         .stdout;
     assert!(
-        csv.lines().count() == 5 && csv.ends_with(",30,100,100070\n"),
+        csv.lines().count() == 5 && csv.ends_with(",30,100,100070,,,,,\n"),
         "{csv}"
     );
     network

@@ -134,7 +134,11 @@ fn serialize_supply<S: Serializer>(
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub batch_count: u64,
+    /// It includes holds and their resolutions.
     pub transfer_count: u64,
+    /// The opened holds. A state directory of release 0.5.0 counts its holds as rejected instead.
+    #[serde(default)]
+    pub held_transfer_count: u64,
     pub rejected_transfer_count: u64,
 }
 
@@ -142,6 +146,7 @@ impl AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
         self.batch_count += other.batch_count;
         self.transfer_count += other.transfer_count;
+        self.held_transfer_count += other.held_transfer_count;
         self.rejected_transfer_count += other.rejected_transfer_count;
     }
 }
@@ -261,6 +266,7 @@ impl Report {
         let Totals {
             batch_count,
             transfer_count,
+            held_transfer_count,
             rejected_transfer_count,
         } = self.totals;
         print_field("network ID", self.network_id)?;
@@ -279,9 +285,13 @@ impl Report {
             )?;
         }
         print_field("batches", batch_count)?;
+        let holds = match held_transfer_count {
+            0 => String::new(),
+            count => format!("{count} opened a hold and "),
+        };
         print_field(
             "transfers",
-            format!("{transfer_count}, of which {rejected_transfer_count} rejected"),
+            format!("{transfer_count}, of which {holds}{rejected_transfer_count} rejected"),
         )?;
         print_field("state roots", self.state_root_count)?;
         if let Some(supply) = self.supply {

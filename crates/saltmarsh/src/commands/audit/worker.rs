@@ -8,7 +8,7 @@ use saltmarsh_ledger::{
     Checkpoint, CheckpointJob, FinalizedMetadata, FinalizedState, InvalidBlock,
 };
 use saltmarsh_storage::PinnedSnapshot;
-use saltmarsh_types::{Digest, ExecutedBlock, Genesis, Height};
+use saltmarsh_types::{Digest, Effect, ExecutedBlock, Genesis, Height};
 
 use super::replay::{build_snapshot_finding, find_snapshot_error};
 use super::report::{Finding, FindingKind, Report, Totals};
@@ -117,24 +117,21 @@ fn check_block(block: &ExecutedBlock, replay: ReplayResult, results: &Mutex<Resu
             .extend(was_executed.then_some(height));
         return;
     }
-    let (mut transfer_count, mut rejected_count) = (0, 0);
-    for executed in block
-        .list_batches()
-        .filter(|executed| !executed.batch.transfers().is_empty())
-    {
-        transfer_count += executed.outcomes.len();
-        rejected_count += executed
-            .outcomes
-            .iter()
-            .filter(|outcome| !outcome.is_settled())
-            .count();
+    let mut totals = Totals {
+        batch_count: block.batches.len() as u64,
+        ..Totals::default()
+    };
+    let batches = block.list_batches();
+    let batches = batches.filter(|executed| !executed.batch.transfers().is_empty());
+    for outcome in batches.flat_map(|executed| executed.outcomes) {
+        totals.transfer_count += 1;
+        match outcome.get_effect() {
+            Effect::Settled => {}
+            Effect::Held => totals.held_transfer_count += 1,
+            Effect::Rejected => totals.rejected_transfer_count += 1,
+        }
     }
     let report = &mut results.lock().report;
-    let totals = Totals {
-        batch_count: block.batches.len() as u64,
-        transfer_count: transfer_count as u64,
-        rejected_transfer_count: rejected_count as u64,
-    };
     report.totals += totals;
     if height <= report.checkpoint_height {
         report.checkpoint_totals += totals;

@@ -3,8 +3,7 @@
 use anyhow::Result;
 use saltmarsh_api::report::ReceiptReport;
 use saltmarsh_types::{
-    AccountId, BatchKey, Cursor, HoldResult, Outcome, Parameters, Reference, Transfer,
-    VerifiedRange,
+    AccountId, BatchKey, Cursor, Effect, HoldResult, Parameters, Reference, Transfer, VerifiedRange,
 };
 
 use crate::commands::proof::parse_batch_key;
@@ -111,12 +110,15 @@ impl Requirements {
         if expected_values.is_empty() {
             let expects_expiry =
                 self.expect_expired.is_some() || self.expect_expired_hold.is_some();
-            let mut outcomes = receipts.iter().map(|receipt| receipt.outcome);
-            let subject = match outcomes.find(|outcome| !outcome.is_settled())? {
-                _ if self.allow_rejected || expects_expiry => return None,
-                Outcome::Held => "a receipt is of a hold, which is no payment",
-                _ => "a transfer or operation was REJECTED",
-            };
+            if self.allow_rejected || expects_expiry {
+                return None;
+            }
+            let subject =
+                (receipts.iter()).find_map(|receipt| match receipt.outcome.get_effect() {
+                    Effect::Settled => None,
+                    Effect::Held => Some("a receipt is of a hold, which is no payment"),
+                    Effect::Rejected => Some("a transfer or operation was REJECTED"),
+                })?;
             return Some(format!("{subject}, and --allow-rejected is not set"));
         }
         let is_expected = |transfer: Transfer| {
