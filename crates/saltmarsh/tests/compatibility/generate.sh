@@ -5,7 +5,7 @@
 # An OUTPUT that ends in -payment-files gets only payment files, in more states.
 # One that ends in -interrupted gets two interrupted files, also from release 0.1.0 or 0.2.0.
 # One that ends in -hidden-history gets two transfers that release 0.3.0 no longer serves.
-# Needs faketime, Python 3, xz, and the example outbox_payment of saltmarsh-client beside the program.
+# Needs faketime, Python 3 and xz. -payment-files also needs the example outbox_payment of saltmarsh-client beside the program.
 set -euo pipefail
 shopt -s inherit_errexit
 
@@ -265,9 +265,9 @@ fi
 send_transfer archived 1
 send_transfer rejected 999999999999 || (($? == 3))
 printf 'payer,payee,amount_EUR,note\n1,701,12.50,Invoice 17\n2,701,1000,Rent\n' > payments.csv
-saltmarsh transfer --file payments.csv
+saltmarsh transfer --file payments.csv --run-id payments --no-control-total
 printf 'Payer,Payee,Amount EUR,EndToEndId\n1,704,0.70,E2E-0001\n2,704,0.80,E2E-0002\n' > text-references.csv
-saltmarsh transfer --file text-references.csv
+saltmarsh transfer --file text-references.csv --run-id text-references --no-control-total
 saltmarsh participant require-guards
 
 (umask 077 && echo 'public test passphrase' > passphrase)
@@ -280,8 +280,8 @@ authority_keys=(authority)
 execute_proposal set-keys set-keys --threshold 2 --public-keys first.key.pub second.key.pub
 authority_keys=(first second)
 execute_proposal issue issue --account 999 --amount 5000
-saltmarsh participant set-offline-key --public-key offline.key.pub --config participants/2.toml
-saltmarsh participant suspend --offline-key offline.key --config participants/2.toml
+saltmarsh participant set-offline-key --public-key offline.key.pub --config participants/3.toml
+saltmarsh participant suspend --offline-key offline.key --config participants/3.toml
 
 mkdir validators/0/archive
 sed -i 's|^\[storage\]|[archive]\nlocation = "archive"\n\n&\nmax_payload_bytes = 0|' validators/0/node.toml
@@ -306,5 +306,4 @@ wait_for_flush
 send_transfer unflushed 300
 stop_validators KILL
 
-queue_payment
 write_archive

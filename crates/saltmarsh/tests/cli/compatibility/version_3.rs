@@ -1,4 +1,4 @@
-//! The files of releases 0.3.0 and 0.4.0: protocol versions 3 and 4, the archive and the outbox.
+//! The files of releases 0.3.0 to 0.5.0: protocol versions 3 to 5, the archive and the outbox.
 
 use std::fs;
 
@@ -8,7 +8,7 @@ use super::{Fixture, INITIAL_BALANCE, format_recorded_transfer};
 use crate::support::run_command;
 
 /// The releases whose archives have the same contents.
-const RELEASES: [&str; 2] = ["0.3.0", "0.4.0"];
+const RELEASES: [&str; 3] = ["0.3.0", "0.4.0", "0.5.0"];
 /// The name and amount of each transfer from account 0 to account 700 that settled.
 const TRANSFERS: [(&str, u64); 3] = [("archived", 1), ("open", 20), ("unflushed", 300)];
 
@@ -91,7 +91,11 @@ fn audits_the_archive_in_full_and_from_the_stored_state() {
     for release in RELEASES {
         let fixture = Fixture::extract(release, "single");
         let report = fixture.audit_history("validators/0/archive");
-        assert_eq!(report["transfer_count"], 9);
+        // Release 0.5.0 registers each of the two payment files with a transfer.
+        assert_eq!(
+            report["transfer_count"],
+            if release == "0.5.0" { 11 } else { 9 }
+        );
         let continued = fixture.get_json(
             "audit validators/0/archive --genesis genesis.json --state-directory audit-state",
         );
@@ -106,11 +110,14 @@ fn audits_the_archive_in_full_and_from_the_stored_state() {
 fn keeps_the_authority_the_suspension_and_the_guard_policy() {
     for release in RELEASES {
         let fixture = Fixture::start(release);
-        let run_cli = |arguments| run_command(&fixture.directory, arguments);
+        let suspended = if release == "0.5.0" { 3 } else { 2 };
+        let run_cli = |arguments: &str| run_command(&fixture.directory, arguments);
         run_cli("transfer --from 0 --to 700 --amount 1").assert_result(3, "guard_required");
-        run_cli("participant show 2").assert_result(0, "SUSPENDED");
-        run_cli("authority propose resume --participant 2 --output resume.json")
-            .assert_result(0, "2 of the authority's keys");
+        run_cli(&format!("participant show {suspended}")).assert_result(0, "SUSPENDED");
+        run_cli(&format!(
+            "authority propose resume --participant {suspended} --output resume.json"
+        ))
+        .assert_result(0, "2 of the authority's keys");
         run_cli("authority approve resume.json --authority-key first.key --output first.json")
             .assert_result(0, "");
         run_cli("authority approve resume.json --authority-key second.key --output second.json")
@@ -119,7 +126,9 @@ fn keeps_the_authority_the_suspension_and_the_guard_policy() {
             fixture.get_json("authority submit issue.json issue.first.json issue.second.json");
         assert_eq!(repeated["was_final"], true);
         fixture.get_json("authority submit resume.json first.json second.json");
-        fixture.get_json("participant suspend --participant 2 --offline-key offline.key");
+        fixture.get_json(&format!(
+            "participant suspend --participant {suspended} --offline-key offline.key"
+        ));
         fixture.assert_balance(999, INITIAL_BALANCE + 5000);
     }
 }
