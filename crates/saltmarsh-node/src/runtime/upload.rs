@@ -5,6 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use saltmarsh_api::files::replace_file;
 use saltmarsh_engine::ArchiverConfig;
 use saltmarsh_engine::sync::ArchiveRead;
 use saltmarsh_storage::{ArchiveWriter, ObjectStore, SnapshotUploader, StorageError};
@@ -23,6 +24,9 @@ const MIN_IDLE_DELAY: Duration = Duration::from_millis(200);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_SKIPPED_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+/// An empty file in the key directory of a node that has identified an archive. It outlasts the data
+/// directory, which has that identity.
+const ARCHIVE_MARKER_NAME: &str = "archive-used";
 
 pub(super) fn run_upload_loop(
     node: &NodeState,
@@ -30,6 +34,11 @@ pub(super) fn run_upload_loop(
     config: ArchiverConfig,
 ) -> Result<()> {
     lower_thread_priority();
+    let marker_path = node.config.key_directory.join(ARCHIVE_MARKER_NAME);
+    let mut has_marker = !matches!(marker_path.try_exists(), Ok(false));
+    if has_marker {
+        node.services.block_store.require_existing_archive()?;
+    }
     let snapshots = &node.services.snapshots;
     let mut writer = ArchiveWriter::new(&node.services.block_store, objects);
     let mut snapshot_uploader = SnapshotUploader::default();
@@ -51,6 +60,12 @@ pub(super) fn run_upload_loop(
                 }
                 Ok(has_worked)
             });
+        if result.is_ok()
+            && !std::mem::replace(&mut has_marker, true)
+            && let Err(error) = replace_file(&marker_path, &[])
+        {
+            tracing::warn!(%error, "cannot record the use of the archive; mount it before any start with a new disk");
+        }
         (delay, error_interval) = match result {
             Ok(true) => (Duration::ZERO, MIN_RETRY_INTERVAL),
             // Validators that share an archive then find most objects already uploaded.

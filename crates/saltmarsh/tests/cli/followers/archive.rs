@@ -1,5 +1,11 @@
-//! A follower that shares the archive of its source.
+//! Followers with an archive.
 
+use std::fs;
+use std::path::Path;
+
+use saltmarsh_node::ArchiveConfig;
+
+use super::Testbed;
 use super::recovery::prune_transfer;
 use crate::support::wait_until;
 
@@ -23,4 +29,50 @@ fn follower_of_a_pruned_source_serves_the_history_of_the_archive() {
     });
     let report = (testbed.network).get_json("verify proof.bin --genesis genesis.json");
     assert_eq!(report["receipts"][0]["height"], height);
+}
+
+/// Returns the names in the directory `identity` of the archive at `location`.
+fn list_identity_objects(location: &Path) -> Vec<String> {
+    let networks = fs::read_dir(location).unwrap();
+    let objects = networks.flat_map(|network| {
+        fs::read_dir(network.unwrap().path().join("identity"))
+            .into_iter()
+            .flatten()
+    });
+    Vec::from_iter(objects.map(|object| object.unwrap().file_name().into_string().unwrap()))
+}
+
+#[test]
+fn follower_with_a_replaced_disk_takes_no_empty_mount_point_for_its_archive() {
+    let mut testbed = Testbed::generate(1, |_| {});
+    testbed.add_follower(&[0]);
+    let [location, volume] = ["archive", "volume"].map(|name| testbed.network.get_path(name));
+    fs::create_dir(&location).unwrap();
+    let mut config = testbed.load_config(0);
+    config.storage.max_payload_bytes = Some(1);
+    config.archive = Some(ArchiveConfig {
+        location: location.clone(),
+        ..ArchiveConfig::default()
+    });
+    let layout = testbed.followers.layout().clone();
+    config.save(&layout.get_node_config_file(0)).unwrap();
+    testbed.network.start_validators();
+    testbed.start_follower(0);
+    wait_until(|| !list_identity_objects(&location).is_empty());
+    testbed.followers.stop_all();
+
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    fs::rename(&location, &volume).unwrap();
+    fs::create_dir(&location).unwrap();
+    testbed.start_follower(0);
+    wait_until(|| {
+        assert_eq!(list_identity_objects(&location), [""; 0]);
+        let log = fs::read_to_string(layout.get_log_file(0)).unwrap();
+        log.contains("the location is not the archive")
+    });
+
+    fs::remove_dir(&location).unwrap();
+    fs::rename(&volume, &location).unwrap();
+    wait_until(|| config.data_directory.join("archive-identity").exists());
+    assert_eq!(list_identity_objects(&location).len(), 1);
 }
