@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_ledger::Checkpoint;
-use saltmarsh_storage::{ProcessIds, PrunePolicy, RestartFiles, StorageError, Wal, WalReleaser};
-use saltmarsh_types::{Encode, Header, Height, ValidatorId};
+use saltmarsh_storage::{
+    BlockStore, ProcessIds, PrunePolicy, RestartFiles, StorageError, Wal, WalReleaser,
+};
+use saltmarsh_types::{Encode, HEADER_BYTES, Header, Height, ValidatorId};
 
 use crate::sync::estimate_payload_bytes;
 use crate::{Now, Services, get_retention_key};
@@ -20,6 +22,13 @@ const FLUSH_PHASE_COUNT: u32 = 61;
 /// A checkpoint therefore delays few WAL syncs, whatever the speed of the disk is.
 const CHUNK_IDLE_RATIO: u32 = 3;
 const MIN_CHUNK_INTERVAL: Duration = Duration::from_millis(5);
+/// The scrub reads this multiple of what the store writes. A pass then ends, and it visits each block
+/// before a prune policy removes the peers' copies.
+const SCRUB_GROWTH_RATIO: u64 = 2;
+/// Bounds the duration of a pass over a large history that has stopped growing.
+const MAX_SCRUB_PASS_DURATION: Duration = Duration::from_secs(30 * 86_400);
+/// Bounds the delay of a flush. With the default `step_interval` it permits 50 MB/s.
+const MAX_SCRUB_STEP_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Clone, Copy)]
 pub struct ArchiverConfig {
@@ -29,7 +38,7 @@ pub struct ArchiverConfig {
     pub flush_interval: Duration,
     /// Unflushed bytes that cause a flush before `flush_interval` has passed.
     pub flush_threshold_bytes: usize,
-    /// Stored bytes whose checksums are verified per `flush_interval`; 0 disables scrubbing.
+    /// The minimum of stored bytes whose checksums are verified per `flush_interval`; 0 disables scrubbing.
     pub scrub_bytes_per_flush: u64,
     /// Payloads older than this are pruned.
     pub max_payload_age: Option<Duration>,
@@ -89,6 +98,11 @@ impl ArchiverConfig {
     }
 }
 
+/// Returns about the size that a scrub pass reads.
+fn get_history_bytes(block_store: &BlockStore) -> u64 {
+    block_store.get_segment_bytes() + block_store.get_durable_height().0 * HEADER_BYTES as u64
+}
+
 pub struct Archiver {
     config: ArchiverConfig,
     services: Arc<Services>,
@@ -96,6 +110,8 @@ pub struct Archiver {
     wal: Option<(WalReleaser, RestartFiles)>,
     stored_process_ids: ProcessIds,
     next_flush_at: Duration,
+    /// [`get_history_bytes`] after the previous scrub and pruning.
+    history_bytes: u64,
     /// Computed checkpoints without a snapshot, by height. The first one is being written if it is final.
     checkpoints: Vec<Checkpoint>,
     written_chunk_count: usize,
@@ -115,6 +131,7 @@ impl Archiver {
         let stored_process_ids = services.peer_process_ids.lock().clone();
         Self {
             config,
+            history_bytes: get_history_bytes(&services.block_store),
             services,
             wal: wal.map(|wal| (wal.get_releaser(), wal.get_restart_files())),
             stored_process_ids,
@@ -148,20 +165,25 @@ impl Archiver {
             let max_duration = self.config.step_interval;
             return Ok(now.monotonic + idle_duration.max(MIN_CHUNK_INTERVAL).min(max_duration));
         }
-        let block_store = &self.services.block_store;
+        let block_store = &self.services.block_store.clone();
         // The store measures delays in these steps, so their rate must not grow with the load.
         if now.monotonic >= self.next_flush_at {
             self.next_flush_at = now.monotonic + self.config.flush_interval;
             self.services.snapshots.recheck_suspended_snapshots();
             block_store.recheck_unavailable_data()?;
             self.flush()?;
+            let pass_fraction = self
+                .config
+                .flush_interval
+                .div_duration_f64(MAX_SCRUB_PASS_DURATION);
+            let pass_bytes = (self.history_bytes as f64 * pass_fraction) as u64;
+            self.scrub_history(self.config.scrub_bytes_per_flush.max(pass_bytes))?;
             self.prune_payloads(now)?;
+            self.history_bytes = get_history_bytes(block_store);
             self.services.snapshots.remove_obsolete_snapshots()?;
-            if self.config.scrub_bytes_per_flush > 0 {
-                block_store.scrub(self.config.scrub_bytes_per_flush)?;
-            }
         } else if block_store.get_unflushed_bytes() >= self.config.flush_threshold_bytes {
             block_store.flush()?;
+            self.scrub_history(0)?;
         }
         // Backfill also flushes the store, which keeps it below `flush_threshold_bytes`.
         self.release_wal_records();
@@ -174,6 +196,19 @@ impl Archiver {
             return Ok(now.monotonic);
         }
         Ok(now.monotonic + self.config.step_interval)
+    }
+
+    /// Scrubs `min_bytes`, and more for the growth since the previous call.
+    fn scrub_history(&mut self, min_bytes: u64) -> Result<(), StorageError> {
+        let block_store = &self.services.block_store;
+        let previous_bytes =
+            std::mem::replace(&mut self.history_bytes, get_history_bytes(block_store));
+        let growth_bytes = self.history_bytes.saturating_sub(previous_bytes);
+        if self.config.scrub_bytes_per_flush > 0 {
+            block_store
+                .scrub(min_bytes + MAX_SCRUB_STEP_BYTES.min(SCRUB_GROWTH_RATIO * growth_bytes))?;
+        }
+        Ok(())
     }
 
     /// Stores the peers' process IDs for a restart report, if they have changed.

@@ -16,8 +16,15 @@ const MIN_STALL_TIMEOUT_MS: u64 = 2 * NOMINAL_BLOCK_INTERVAL_MS;
 /// The bounds of the space that backfill leaves for new blocks, beyond `storage.min_free_bytes`.
 const MIN_HEADROOM_BYTES: u64 = 16 << 20;
 const MAX_HEADROOM_BYTES: u64 = 1 << 30;
+/// Catch-up leaves a quarter of `storage.min_free_bytes`, up to this size, for a start and for pruning.
+const MAX_CATCH_UP_RESERVE_BYTES: u64 = 128 << 20;
 
 impl NodeState {
+    pub fn has_space_for_catch_up(&self) -> bool {
+        let reserve_bytes = MAX_CATCH_UP_RESERVE_BYTES.min(self.config.storage.min_free_bytes / 4);
+        self.free_bytes.load(Ordering::Relaxed) >= reserve_bytes
+    }
+
     /// Backfill must not use the space below which submissions are refused.
     pub fn has_space_for_backfill(&self) -> bool {
         let min_free_bytes = self.config.storage.min_free_bytes;

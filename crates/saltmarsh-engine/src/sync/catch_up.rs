@@ -27,6 +27,9 @@ const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SNAPSHOT_TIMEOUT_EXPONENT: u32 = 4;
 /// Blocks at a shorter interval count as fractions towards `snapshot_threshold_blocks`.
 const MIN_FULL_BLOCK_INTERVAL_MS: u64 = 200;
+/// A validator that lacks at most this many transfers, which are under 30 MB in any scheme, catches up
+/// even on a full disk. Its vote can be needed, and the chain hardly grows while all disks are full.
+const MAX_SHORT_CATCH_UP_TRANSFERS: u64 = 10_000;
 
 /// The state that exists only while the validator is known to be behind.
 #[derive(Default)]
@@ -77,6 +80,7 @@ pub(super) struct CatchUp {
     queued_height: Height,
     pub permits: ImportPermits,
     pub received_bytes: TokenBucket,
+    pub is_disk_full: bool,
 }
 
 impl CatchUp {
@@ -92,6 +96,7 @@ impl CatchUp {
             queued_height: Height(0),
             permits: ImportPermits::default(),
             received_bytes: TokenBucket::default(),
+            is_disk_full: false,
         }
     }
 
@@ -234,6 +239,11 @@ impl CatchUp {
                     ..Download::default()
                 }
             });
+            let is_paused = self.is_paused(step);
+            if is_paused {
+                // A pause is no stall, which would start a snapshot download.
+                download.progressed_at = step.now;
+            }
             if step.now
                 >= download.progressed_at.max(step.tip_changed_at) + self.config.stall_timeout
             {
@@ -262,7 +272,8 @@ impl CatchUp {
                 .as_ref()
                 .is_some_and(|target| target.header.is_epoch_boundary());
             needs_target |= is_target_old || is_target_transition || download.needs_newer_target;
-            if (!is_target_old || download.has_stalled || download.snapshot.is_some())
+            if !is_paused
+                && (!is_target_old || download.has_stalled || download.snapshot.is_some())
                 && step.services.confirm_incarnation(&self.validators)
             {
                 tasks = self.advance_download(step, requester, &mut download)?;
@@ -293,6 +304,13 @@ impl CatchUp {
             requester.request_task(step, task);
         }
         Ok(())
+    }
+
+    fn is_paused(&self, step: &Step) -> bool {
+        let max_count = step.tip.total_transfer_count + MAX_SHORT_CATCH_UP_TRANSFERS;
+        self.is_disk_full
+            && (self.target.as_ref())
+                .is_some_and(|target| target.header.total_transfer_count > max_count)
     }
 
     fn get_target_height(&self, step: &Step) -> Height {

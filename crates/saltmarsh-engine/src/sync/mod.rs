@@ -292,6 +292,13 @@ impl Synchronizer {
         }
     }
 
+    /// While `is_full` holds, only a short catch-up proceeds, so that pruning keeps the space that it needs.
+    pub fn set_full_disk(&mut self, is_full: bool) {
+        if !mem::replace(&mut self.catch_up.is_disk_full, is_full) && is_full {
+            tracing::warn!("catch-up pauses until the disk has more free space");
+        }
+    }
+
     pub fn step(&mut self, now: Now) -> Result<SyncOutput, EngineError> {
         for (peer, cause) in self
             .conflicts
@@ -301,7 +308,9 @@ impl Synchronizer {
         }
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
-        self.import_received_blocks(now, &mut step)?;
+        if !self.catch_up.is_disk_full {
+            self.import_received_blocks(now, &mut step)?;
+        }
         self.requester.expire_requests(&step);
         (self.requester.download_rate).update_range_bytes(step.now, step.claims.len());
         self.requester.retransmit_requests(&mut step);

@@ -3,6 +3,7 @@
 mod backfill;
 mod chain;
 mod cluster;
+mod disks;
 mod faulty_peers;
 mod forks;
 mod messages;
