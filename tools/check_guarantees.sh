@@ -6,7 +6,7 @@
 # BINARY_DIRECTORY names prebuilt programs. VALIDATOR_COUNT (default 7, at least 7) and
 # BLOCK_INTERVAL_MS (default 50) describe the network, which uses two loopback ports per validator
 # from BASE_PORT. RUN_DIRECTORY names a new directory that keeps the record, the logs and the data.
-# PROTOCOL_VERSION (default 5) is the version of the genesis.
+# PROTOCOL_VERSION (default 6) is the version of the genesis.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -19,7 +19,7 @@ list_validators() {
     seq "$1" $(($1 + $2 - 1)) | awk -v count="$validator_count" '{ print $1 % count }' | paste -s -d ,
 }
 
-protocol_version=${PROTOCOL_VERSION:-5}
+protocol_version=${PROTOCOL_VERSION:-6}
 version_options=(--set "network.protocol_version=$protocol_version")
 ((protocol_version < 5)) || version_options+=(--set network.max_block_transfers=32000)
 generate_network --hosts "$address_prefix.1" --set network.batch_ttl_ms=4000 "${version_options[@]}"

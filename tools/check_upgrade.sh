@@ -31,7 +31,7 @@ if ((${#scenarios[@]} == 0)); then
     scenarios=(stopped running pipelined one-down nullified stalled mixed payments)
     [[ $("$old_program" --version) == *' 0.'[12].* ]] || scenarios=(rolling stopped running pipelined stalled payments)
 fi
-protocol_version=5
+protocol_version=6
 control_script=$(realpath "$(dirname "$0")/../benchmarks/validators.sh")
 witness=${new_program%/*}/saltmarsh-witness
 host=127.$((RANDOM % 250 + 1)).$((RANDOM % 250)).1

@@ -730,6 +730,8 @@ def insert_default_parameters(document: JsonObject, names: Iterable[str]) -> Non
 def parse_validators_json(data: bytes) -> ValidatorSet:
     document = parse_json_object(data)
     stated_digest = document.pop("digest", None)
+    if "incarnation" in document:
+        encode_json(document.pop("incarnation"), "digest", "incarnation")
     if isinstance(document.get("protocol"), dict):
         insert_default_parameters(document["protocol"], PARAMETERS)
     schema = build_validator_set_schema(document.get("version"))

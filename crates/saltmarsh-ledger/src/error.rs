@@ -1,8 +1,8 @@
 //! The reasons for which batches, blocks and snapshots are rejected.
 
 use saltmarsh_types::{
-    AccountId, AuthorityError, BatchKey, DecodeError, Digest, GovernanceError, Height, NetworkId,
-    ParticipantId, ProtocolVersion, UnsupportedProtocol, View,
+    AccountId, AuthorityError, BatchKey, DecodeError, Digest, GovernanceError, Height,
+    IncarnationError, NetworkId, ParticipantId, ProtocolVersion, UnsupportedProtocol, View,
 };
 
 /// The reason why a batch cannot be part of a block.
@@ -59,6 +59,9 @@ pub enum BatchError {
     InvalidAuthorization(#[from] AuthorityError),
     #[error("the validator set change does not apply: {0}")]
     InvalidValidatorChange(#[from] GovernanceError),
+    /// Before protocol version 6, the batch is valid in a block.
+    #[error("the proposal or update is refused: {0}")]
+    WrongIncarnation(#[from] IncarnationError),
 }
 
 /// The reason why a block is rejected. The ledger is unchanged.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use saltmarsh_crypto::{hash_bytes, parallel};
 use saltmarsh_types::{
-    Batch, Block, DecodeError, EntryValues, ExecutedBlock, Header, ValidatorSet,
+    Batch, Block, DecodeError, EntryValues, ExecutedBlock, Header, RestartHistory, ValidatorSet,
     decode_payload_with_limit, derive_entry_salt_key, get_max_leader_state_bytes,
 };
 
@@ -77,6 +77,33 @@ impl Ledger {
         });
         self.store_block(&parent, executed.clone(), transition, Some(receipts_tree));
         Ok(Validity::Valid(executed))
+    }
+
+    /// Like [`Self::validate_block`] for a block that needs this validator's vote. Since protocol version 6,
+    /// its approvals must also name their incarnation in `restart_history`.
+    ///
+    /// The state does not know the restarts, so a certified block needs no such check.
+    pub fn validate_proposal(
+        &mut self,
+        block: &Block,
+        restart_history: &RestartHistory,
+    ) -> Result<Validity, InvalidBlock> {
+        let validity = self.validate_block(block)?;
+        if let Validity::Valid(executed) = &validity
+            && let Some(parent) = self.get_state(&block.header.parent)
+            && parent.validator_set.rules().binds_approvals
+        {
+            let expected = restart_history.get_approval_incarnation(block.header.height);
+            for batch in &executed.batches {
+                batch
+                    .check_incarnation(&parent.validator_set, expected)
+                    .map_err(|cause| InvalidBlock::InvalidBatch {
+                        key: batch.key(),
+                        cause: cause.into(),
+                    })?;
+            }
+        }
+        Ok(validity)
     }
 
     /// Checks and executes the payload of `block`, and completes `header` with the results.

@@ -195,7 +195,7 @@ pub struct ProposalContext {
     pub authority_revision: u64,
     /// The last block timestamp at which the proposal can execute.
     pub valid_until_ms: u64,
-    /// Distinguishes proposals with equal content.
+    /// Distinguishes proposals with equal content, and names their incarnation: see [`Self::build_nonce`].
     pub nonce: Digest,
 }
 

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{MAX_STRING_BYTES, write_bytes};
 use crate::{
-    Decode, DecodeError, Encode, Height, NetworkId, Reader, TRANSPORT_KEY_BYTES, Validator,
-    ValidatorId, ValidatorSet, define_format_version, json,
+    Decode, DecodeError, Encode, Height, Incarnation, NetworkId, Reader, TRANSPORT_KEY_BYTES,
+    Validator, ValidatorId, ValidatorSet, define_format_version, json,
 };
 
 const DESCRIPTOR_TAG: &[u8; 8] = b"SM1:DESC";
@@ -35,6 +35,12 @@ pub enum DescriptorContext {
         network_id: NetworkId,
         validator: ValidatorId,
         changed_height: Height,
+        /// Always the first before protocol version 6.
+        #[serde(
+            default = "Incarnation::get_first",
+            skip_serializing_if = "Incarnation::is_first"
+        )]
+        incarnation: Incarnation,
     },
     /// An added or replaced entry in a membership change.
     Membership {
@@ -54,10 +60,20 @@ pub enum DescriptorContext {
 impl DescriptorContext {
     /// The context of the next update of `member`, an entry of `current`.
     pub fn for_update(current: &ValidatorSet, member: &Validator) -> Self {
+        Self::for_update_in(current, member, Incarnation::FIRST)
+    }
+
+    /// Like [`Self::for_update`], for a network that may have been restarted.
+    pub fn for_update_in(
+        current: &ValidatorSet,
+        member: &Validator,
+        incarnation: Incarnation,
+    ) -> Self {
         Self::Update {
             network_id: *current.network_id(),
             validator: member.id,
             changed_height: member.changed_height,
+            incarnation: current.get_stated_incarnation(incarnation),
         }
     }
 
@@ -101,10 +117,17 @@ impl std::fmt::Display for DescriptorContext {
                 network_id,
                 validator,
                 changed_height,
-            } => write!(
-                formatter,
-                "an update of validator {validator} at changed_height {changed_height} in network {network_id}"
-            ),
+                incarnation,
+            } => {
+                write!(
+                    formatter,
+                    "an update of validator {validator} at changed_height {changed_height} in network {network_id}"
+                )?;
+                match incarnation.is_first() {
+                    true => Ok(()),
+                    false => write!(formatter, " and incarnation {incarnation}"),
+                }
+            }
             Self::Membership {
                 network_id,
                 membership_revision,
@@ -136,11 +159,15 @@ impl Encode for DescriptorContext {
                 network_id,
                 validator,
                 changed_height,
+                incarnation,
             } => {
-                output.push(1);
+                output.push(if incarnation.is_first() { 1 } else { 4 });
                 network_id.encode(output);
                 validator.encode(output);
                 changed_height.encode(output);
+                if !incarnation.is_first() {
+                    incarnation.encode(output);
+                }
             }
             Self::Membership {
                 network_id,
@@ -172,10 +199,14 @@ impl Decode for DescriptorContext {
             0 => Self::Genesis {
                 network_name: reader.read()?,
             },
-            1 => Self::Update {
+            kind @ (1 | 4) => Self::Update {
                 network_id: reader.read()?,
                 validator: reader.read()?,
                 changed_height: reader.read()?,
+                incarnation: match kind {
+                    1 => Incarnation::FIRST,
+                    _ => Incarnation::decode_later(reader)?,
+                },
             },
             2 => Self::Membership {
                 network_id: reader.read()?,

@@ -25,6 +25,10 @@ pub enum GovernanceError {
     },
     #[error("replacing the authority requires that the current epoch has protocol_version 3")]
     AuthorityTooNew,
+    #[error(
+        "a change that names a coordinated restart requires that the current epoch has protocol_version 6"
+    )]
+    IncarnationTooNew,
     #[error("the validator change is malformed: {0}")]
     Malformed(#[from] DecodeError),
     #[error("the proposal is for network {actual}; expected {expected}")]
@@ -108,6 +112,9 @@ impl<'a> EpochChange<'a> {
     /// Adds `change` to the block. An error changes nothing.
     pub fn add_change(&mut self, change: &ValidatorChange) -> Result<(), GovernanceError> {
         let (current, height) = (self.current, self.height);
+        if !change.get_incarnation().is_first() && !current.rules().binds_approvals {
+            return Err(GovernanceError::IncarnationTooNew);
+        }
         self.next = Some(match (change, &self.next) {
             (
                 ValidatorChange::Update {
@@ -297,12 +304,21 @@ fn find_updated_member<'a>(
     current: &'a ValidatorSet,
     descriptor: &ValidatorDescriptor,
 ) -> Result<&'a Validator, GovernanceError> {
-    let DescriptorContext::Update { validator, .. } = descriptor.context else {
+    let DescriptorContext::Update {
+        validator,
+        incarnation,
+        ..
+    } = descriptor.context
+    else {
         return Err(GovernanceError::NotAnUpdate(descriptor.context.clone()));
     };
     let member = &current.members()[find_member_index(current, validator)?];
     descriptor
-        .check_fields(&DescriptorContext::for_update(current, member))
+        .check_fields(&DescriptorContext::for_update_in(
+            current,
+            member,
+            incarnation,
+        ))
         .map_err(map_descriptor_error(descriptor))?;
     if descriptor.fields.name != member.name {
         return Err(GovernanceError::NameChanged(validator));

@@ -10,8 +10,8 @@ use crate::genesis::GenesisVersion;
 use crate::validator_change::ProposalVersion;
 use crate::validator_set::ValidatorSetVersion;
 use crate::{
-    AccountRange, Authority, Epoch, Genesis, GenesisFields, MembershipProposal, NetworkId,
-    Parameters, Participant, Protocol, ProtocolVersion, Replacement, Validator,
+    AccountRange, Authority, Epoch, Genesis, GenesisFields, Incarnation, MembershipProposal,
+    NetworkId, Parameters, Participant, Protocol, ProtocolVersion, Replacement, Validator,
     ValidatorDescriptor, ValidatorId, ValidatorSet, ValidatorSetFields, json,
 };
 
@@ -136,14 +136,44 @@ struct ValidatorSetFile {
     membership_revision: u32,
     next_validator_id: ValidatorId,
     members: Vec<Validator>,
+    #[serde(
+        default = "Incarnation::get_first",
+        skip_serializing_if = "Incarnation::is_first"
+    )]
+    incarnation: Incarnation,
+}
+
+/// The file from which operators prepare a change offline. It also decodes as a [`ValidatorSet`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ExportedValidatorSet {
+    pub validators: ValidatorSet,
+    /// The one that new approvals must name. The set's digest does not cover it.
+    pub incarnation: Incarnation,
 }
 
 impl Serialize for ValidatorSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let fields = self.fields().clone();
+        ExportedValidatorSet {
+            validators: self.clone(),
+            incarnation: Incarnation::FIRST,
+        }
+        .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ValidatorSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(ExportedValidatorSet::deserialize(deserializer)?.validators)
+    }
+}
+
+impl Serialize for ExportedValidatorSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let fields = self.validators.fields().clone();
         ValidatorSetFile {
             version: fields.format_version(),
-            digest: Some(self.digest()),
+            digest: Some(self.validators.digest()),
+            incarnation: self.incarnation,
             network_id: fields.network_id,
             epoch: fields.epoch,
             protocol: Some(fields.protocol)
@@ -157,10 +187,10 @@ impl Serialize for ValidatorSet {
     }
 }
 
-impl<'de> Deserialize<'de> for ValidatorSet {
+impl<'de> Deserialize<'de> for ExportedValidatorSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let file = ValidatorSetFile::deserialize(deserializer)?;
-        let validators = Self::new(ValidatorSetFields {
+        let validators = ValidatorSet::new(ValidatorSetFields {
             network_id: file.network_id,
             epoch: file.epoch,
             protocol: file
@@ -174,7 +204,10 @@ impl<'de> Deserialize<'de> for ValidatorSet {
         .map_err(D::Error::custom)?;
         check_stated_version(file.version, validators.fields().format_version())?;
         check_stated_digest("digest", file.digest, validators.digest())?;
-        Ok(validators)
+        Ok(Self {
+            validators,
+            incarnation: file.incarnation,
+        })
     }
 }
 
@@ -184,6 +217,11 @@ struct ProposalFile {
     version: ProposalVersion,
     network_id: NetworkId,
     membership_revision: u32,
+    #[serde(
+        default = "Incarnation::get_first",
+        skip_serializing_if = "Incarnation::is_first"
+    )]
+    incarnation: Incarnation,
     #[serde(skip_serializing_if = "Option::is_none")]
     protocol: Option<Protocol>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -201,6 +239,7 @@ impl Serialize for MembershipProposal {
             version: self.format_version(),
             network_id: self.network_id,
             membership_revision: self.membership_revision,
+            incarnation: self.incarnation,
             protocol: self.protocol,
             authority: self.authority.clone(),
             scheme: self.scheme,
@@ -218,6 +257,7 @@ impl<'de> Deserialize<'de> for MembershipProposal {
         let proposal = Self {
             network_id: file.network_id,
             membership_revision: file.membership_revision,
+            incarnation: file.incarnation,
             protocol: file.protocol,
             authority: file.authority,
             scheme: file.scheme,

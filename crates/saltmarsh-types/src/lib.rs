@@ -9,6 +9,7 @@ pub mod json;
 pub mod testing;
 
 mod account_restrictions;
+mod approval_incarnation;
 mod authority;
 mod balance_change;
 mod batch;
@@ -42,6 +43,7 @@ mod version;
 mod vote;
 
 pub use account_restrictions::*;
+pub use approval_incarnation::*;
 pub use authority::*;
 pub use balance_change::*;
 pub use batch::*;
@@ -58,6 +60,7 @@ pub use governance::*;
 pub use header::*;
 pub use hold::*;
 pub use ids::*;
+pub use json_files::ExportedValidatorSet;
 pub use operation::*;
 pub use parameters::*;
 pub use profile::*;

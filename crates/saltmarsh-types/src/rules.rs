@@ -54,6 +54,8 @@ pub struct ProtocolRules {
     pub counts_window_references: bool,
     /// Accounts have a status and can be frozen, and a suspended participant's accounts receive nothing.
     pub has_account_restrictions: bool,
+    /// A validator change can state its incarnation, and a block is invalid with an approval of another.
+    pub binds_approvals: bool,
 }
 
 impl ProtocolRules {
@@ -78,6 +80,7 @@ impl ProtocolRules {
         has_fixed_lookahead: false,
         counts_window_references: false,
         has_account_restrictions: false,
+        binds_approvals: false,
     };
     const V2: Self = Self {
         header_version: HeaderVersion::V2,
@@ -112,6 +115,10 @@ impl ProtocolRules {
         has_account_restrictions: true,
         ..Self::V4
     };
+    const V6: Self = Self {
+        binds_approvals: true,
+        ..Self::V5
+    };
 }
 
 impl ProtocolVersion {
@@ -123,7 +130,8 @@ impl ProtocolVersion {
             Self::V2 => &ProtocolRules::V2,
             Self::V3 => &ProtocolRules::V3,
             Self::V4 => &ProtocolRules::V4,
-            _ => &ProtocolRules::V5,
+            Self::V5 => &ProtocolRules::V5,
+            _ => &ProtocolRules::V6,
         }
     }
 }

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{write_bytes, write_list};
 use crate::descriptor::build_tagged_message;
 use crate::{
-    Authority, Batch, BatchContent, BatchId, BatchKey, Decode, DecodeError, Encode, MAX_VALIDATORS,
-    NetworkId, Operation, ParticipantId, Protocol, Reader, ValidatorDescriptor, ValidatorId,
-    ValidatorSet, define_format_version, impl_struct_codec, json,
+    Authority, Batch, BatchContent, BatchId, BatchKey, Decode, DecodeError, Encode, Incarnation,
+    MAX_VALIDATORS, NetworkId, Operation, ParticipantId, Protocol, Reader, ValidatorDescriptor,
+    ValidatorId, ValidatorSet, define_format_version, impl_struct_codec, json,
 };
 
 const PROPOSAL_TAG: &[u8; 8] = b"SM1:MEMB";
@@ -41,6 +41,8 @@ define_format_version! {
         V3 = 3,
         /// Includes `max_block_transfers`, and optionally replaces the authority.
         V4 = 4,
+        /// The incarnation, followed by a proposal of an earlier version.
+        V5 = 5,
     }
 }
 
@@ -51,6 +53,8 @@ pub struct MembershipProposal {
     pub network_id: NetworkId,
     /// The `membership_revision` of the sets to which the proposal applies.
     pub membership_revision: u32,
+    /// Always the first before protocol version 6.
+    pub incarnation: Incarnation,
     /// The new protocol version, which is at least 2 and at least the current one, with all
     /// parameters.
     pub protocol: Option<Protocol>,
@@ -70,6 +74,7 @@ impl MembershipProposal {
         Self {
             network_id: *current.network_id(),
             membership_revision: current.fields().membership_revision,
+            incarnation: Incarnation::FIRST,
             protocol: None,
             authority: None,
             scheme: None,
@@ -80,6 +85,13 @@ impl MembershipProposal {
     }
 
     pub(crate) fn format_version(&self) -> ProposalVersion {
+        match self.incarnation.is_first() {
+            true => self.get_body_version(),
+            false => ProposalVersion::V5,
+        }
+    }
+
+    fn get_body_version(&self) -> ProposalVersion {
         match self.protocol {
             Some(protocol) if protocol.parameters.has_block_limit() => ProposalVersion::V4,
             _ if self.authority.is_some() => ProposalVersion::V3,
@@ -102,7 +114,11 @@ impl MembershipProposal {
 
 impl Encode for MembershipProposal {
     fn encode(&self, output: &mut Vec<u8>) {
-        self.format_version().encode(output);
+        if !self.incarnation.is_first() {
+            ProposalVersion::V5.encode(output);
+            self.incarnation.encode(output);
+        }
+        self.get_body_version().encode(output);
         self.network_id.encode(output);
         self.membership_revision.encode(output);
         match (&self.protocol, &self.authority) {
@@ -126,21 +142,29 @@ impl Encode for MembershipProposal {
 
 impl Decode for MembershipProposal {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let version: ProposalVersion = reader.read()?;
+        let (incarnation, version) = match reader.read()? {
+            ProposalVersion::V5 => (Incarnation::decode_later(reader)?, reader.read()?),
+            version => (Incarnation::FIRST, version),
+        };
+        let (network_id, membership_revision) = (reader.read()?, reader.read()?);
+        let (protocol, authority) = match version {
+            ProposalVersion::V1 => (None, None),
+            ProposalVersion::V2 => (Some(reader.read()?), None),
+            ProposalVersion::V3 => (reader.read()?, Some(reader.read()?)),
+            ProposalVersion::V4 => (
+                Some(Protocol::decode_with_block_limit(reader)?),
+                reader.read()?,
+            ),
+            ProposalVersion::V5 => {
+                return Err(DecodeError::invalid("proposal", "it has two incarnations"));
+            }
+        };
         Ok(Self {
-            network_id: reader.read()?,
-            membership_revision: reader.read()?,
-            protocol: match version {
-                ProposalVersion::V1 => None,
-                ProposalVersion::V2 => Some(reader.read()?),
-                ProposalVersion::V3 => reader.read()?,
-                ProposalVersion::V4 => Some(Protocol::decode_with_block_limit(reader)?),
-            },
-            authority: match version {
-                ProposalVersion::V1 | ProposalVersion::V2 => None,
-                ProposalVersion::V3 => Some(reader.read()?),
-                ProposalVersion::V4 => reader.read()?,
-            },
+            network_id,
+            membership_revision,
+            incarnation,
+            protocol,
+            authority,
             scheme: reader.read()?,
             remove: reader.read_list("removal count", MAX_VALIDATORS)?,
             replace: reader.read_list("replacement count", MAX_VALIDATORS)?,

@@ -27,8 +27,10 @@ impl ProtocolVersion {
     pub const V4: Self = Self(4);
     /// The protocol of release 0.5.0.
     pub const V5: Self = Self(5);
+    /// The protocol of release 0.6.0.
+    pub const V6: Self = Self(6);
     /// The version of new networks.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
 
     /// Returns the versions whose epochs this build can execute.
     pub fn get_supported_range() -> RangeInclusive<Self> {

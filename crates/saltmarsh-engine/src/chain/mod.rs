@@ -78,6 +78,7 @@ impl Chain {
         LedgerApplication {
             ledger: &mut self.ledger,
             mempool: &self.services.mempool,
+            restart_history: self.services.block_store.restart_history(),
         }
     }
 

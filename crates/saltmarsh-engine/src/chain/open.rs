@@ -70,10 +70,13 @@ impl ChainStores {
             block_store,
         } = self;
         let ledger = restore_ledger(&config.genesis, &snapshots, &block_store)?;
+        let incarnation = block_store.restart_history().get_new_approval_incarnation();
+        let mempool =
+            Mempool::new(ledger.get_reader(), config.mempool).with_incarnation(incarnation);
         let services = Arc::new(Services {
             genesis: config.genesis.clone(),
             ledger: ledger.get_reader(),
-            mempool: Arc::new(Mempool::new(ledger.get_reader(), config.mempool)),
+            mempool: Arc::new(mempool),
             block_store,
             snapshots,
             evidence,

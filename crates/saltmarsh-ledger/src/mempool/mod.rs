@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::slice::from_ref;
 
 use parking_lot::{Mutex, MutexGuard};
-use saltmarsh_types::{Batch, BatchKey, Digest, NOMINAL_BLOCK_INTERVAL_MS, View};
+use saltmarsh_types::{Batch, BatchKey, Digest, Incarnation, NOMINAL_BLOCK_INTERVAL_MS, View};
 
 pub use capacity::{COST_PER_TRANSFER, MempoolLimits, QueueSize, compute_fair_share};
 pub use entries::PendingChanges;
@@ -84,6 +84,8 @@ pub struct MempoolStatistics {
 /// A batch is *held* until it is final or invalid, and *pending* while the tip's chain lacks it.
 pub struct Mempool {
     reader: LedgerReader,
+    /// The one that approvals must name. A process ends when its restart records change.
+    incarnation: Incarnation,
     pool: Mutex<Pool>,
     selector: Mutex<Selector>,
 }
@@ -95,7 +97,24 @@ impl Mempool {
             pool: Mutex::new(Pool::new(limits, finalized.state.clone())),
             selector: Mutex::default(),
             reader,
+            incarnation: Incarnation::FIRST,
         }
+    }
+
+    /// Makes the mempool refuse approvals that were not made in `incarnation`.
+    #[must_use]
+    pub fn with_incarnation(mut self, incarnation: Incarnation) -> Self {
+        self.incarnation = incarnation;
+        self
+    }
+
+    /// Checks that the approvals of `batch`, if any, are current in a child of `parent`.
+    pub(crate) fn check_incarnation(
+        &self,
+        parent: &BlockState,
+        batch: &Batch,
+    ) -> Result<(), BatchError> {
+        Ok(batch.check_incarnation(&parent.validator_set, self.incarnation)?)
     }
 
     pub fn reader(&self) -> &LedgerReader {
@@ -181,6 +200,9 @@ impl Mempool {
         now_ms: u64,
     ) -> Result<Admission, SubmitError> {
         let verified = verified?;
+        if verified.public_key().is_none() {
+            self.check_incarnation(&self.reader.get_state().state, verified.batch())?;
+        }
         if source == Source::Client {
             self.reader.check_suspension(verified.batch())?;
         }

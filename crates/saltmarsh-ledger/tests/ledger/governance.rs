@@ -95,7 +95,7 @@ fn version_1_network_moves_to_version_2_at_an_epoch_boundary() {
 fn executes_no_block_of_an_unsupported_version() {
     let mut fixture = Fixture::default();
     let mut block = fixture.build_child(&fixture.get_head(), &[]);
-    fixture.change_protocol(ProtocolVersion(6), |_| {});
+    fixture.change_protocol(ProtocolVersion(7), |_| {});
     let (parent, view) = (fixture.get_head(), fixture.allocate_view());
     assert_eq!(
         fixture
@@ -104,7 +104,7 @@ fn executes_no_block_of_an_unsupported_version() {
         None
     );
     (block.header.parent, block.header.view) = (parent, view);
-    let expected = UnsupportedProtocol(ProtocolVersion(6));
+    let expected = UnsupportedProtocol(ProtocolVersion(7));
     assert_eq!(fixture.ledger.validate_block(&block), Err(expected.into()));
 }
 

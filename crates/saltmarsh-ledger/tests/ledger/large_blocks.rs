@@ -9,7 +9,7 @@ use crate::fixture::*;
 
 fn raise_block_limit(config: &TestConfig, max_block_transfers: u64) -> Fixture {
     let mut fixture = Fixture::new(config);
-    fixture.change_protocol(ProtocolVersion::V5, |parameters| {
+    fixture.change_protocol(ProtocolVersion::LATEST, |parameters| {
         parameters.max_block_transfers = max_block_transfers
     });
     fixture

@@ -12,6 +12,7 @@ mod guards;
 mod hash_scheme;
 mod history;
 mod holds;
+mod incarnations;
 mod large_blocks;
 mod mempool;
 mod omission;

@@ -10,11 +10,14 @@ use rangemap::RangeSet;
 use saltmarsh_crypto::merkle::Frontier;
 use saltmarsh_types::codec::{write_list, write_varint};
 use saltmarsh_types::{
-    Decode, DecodeError, Encode, Finalization, Header, Reader, hash_history_leaf, impl_struct_codec,
+    Decode, DecodeError, Encode, Finalization, Header, Reader, ValidatorSet, hash_history_leaf,
+    impl_struct_codec,
 };
 
 use super::segment::SegmentBoundary;
-use crate::envelope::{COMMIT_TAG, DIRECTORY_VERSION, DataDirectory, MIN_DIRECTORY_VERSION};
+use crate::envelope::{
+    COMMIT_TAG, DIRECTORY_VERSION, DataDirectory, ENTRIES_DIRECTORY_VERSION, MIN_DIRECTORY_VERSION,
+};
 use crate::file_system::check_readable;
 use crate::frame::{FrameCodec, Integrity};
 use crate::{Result, StorageError, reject_newer_format};
@@ -237,6 +240,8 @@ pub(super) struct CommitFiles {
     /// The size of both files; 0 until they are replaced.
     file_bytes: usize,
     has_restarts: bool,
+    /// Once set, it stays set in every later process.
+    has_latest_protocol: bool,
 }
 
 impl CommitFiles {
@@ -247,7 +252,7 @@ impl CommitFiles {
     ) -> Result<(Self, Option<Commit>, Integrity)> {
         let codec = FrameCodec::new(&[COMMIT_TAG]);
         let mut contents = [Vec::new(), Vec::new()];
-        let (mut next_sequence, mut latest) = (1, None);
+        let (mut next_sequence, mut latest, mut has_latest_protocol) = (1, None, false);
         for (path, contents) in COMMIT_PATHS.into_iter().zip(&mut contents) {
             *contents = directory.file_system.read_file(path)?.unwrap_or_default();
             check_readable(path, contents)?;
@@ -255,10 +260,11 @@ impl CommitFiles {
                 .read_first_sequence(contents)
                 .filter(|&sequence| sequence >= next_sequence)
                 && let Some(envelope) = codec.decode_frame(sequence, contents)
-                && let Some(body) = directory.decode_envelope(path, COMMIT_TAG, envelope)?
+                && let Some(body) = directory.decode_envelope(path, COMMIT_TAG, envelope.clone())?
                 && let Ok(record) = reject_newer_format(path, CommitRecord::from_bytes(body))?
             {
                 (next_sequence, latest) = (sequence + 1, Some(record));
+                has_latest_protocol |= envelope[COMMIT_TAG.len()] == DIRECTORY_VERSION;
             }
         }
         let other_contents = &contents[next_sequence as usize % 2];
@@ -274,10 +280,16 @@ impl CommitFiles {
                 next_sequence,
                 file_bytes: 0,
                 has_restarts,
+                has_latest_protocol,
             },
             latest.map(|record| record.commit),
             integrity,
         ))
+    }
+
+    /// Makes later commits exclude the releases that cannot execute the epoch of `validators`.
+    pub fn record_validator_set(&mut self, validators: &ValidatorSet) {
+        self.has_latest_protocol |= validators.protocol_version().0 >= DIRECTORY_VERSION.into();
     }
 
     /// Returns the path of the file for the next commit, and the frame of `commit`.
@@ -287,7 +299,8 @@ impl CommitFiles {
             commit: commit.clone(),
         };
         let version = match self.has_restarts || commit.chain.tip.version.has_entries() {
-            true => DIRECTORY_VERSION,
+            _ if self.has_latest_protocol => DIRECTORY_VERSION,
+            true => ENTRIES_DIRECTORY_VERSION,
             false => MIN_DIRECTORY_VERSION,
         };
         let envelope = directory.encode_with_version(COMMIT_TAG, version, &record.to_bytes());

@@ -52,6 +52,12 @@ impl BlockStore {
         if layers.iter().any(|layer| !layer.headers.is_empty()) {
             self.0.headers.sync()?;
         }
+        for validators in layers
+            .iter()
+            .flat_map(|layer| layer.validator_sets.values())
+        {
+            writer.commit_files.record_validator_set(validators);
+        }
         let mut synced_location_count = writer.last_commit.synced_location_count;
         if writer.segments.end.segment_id != writer.last_commit.segments_end.segment_id
             || backfilled.iter().any(|layer| !layer.blocks.is_empty())

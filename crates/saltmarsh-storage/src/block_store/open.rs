@@ -47,7 +47,8 @@ impl BlockStore {
         let directory = DataDirectory::open(file_system, *genesis.network_id(), &subdirectories)?;
         let restart_history = Arc::new(restart_history);
         let has_restarts = !restart_history.records().is_empty();
-        let (commit_files, commit, integrity) = CommitFiles::open(&directory, has_restarts)?;
+        let (mut commit_files, commit, integrity) = CommitFiles::open(&directory, has_restarts)?;
+        commit_files.record_validator_set(genesis.validator_set());
         let shared = Arc::new(Shared {
             config,
             checkpoint_schedule: genesis

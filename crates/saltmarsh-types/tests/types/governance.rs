@@ -409,7 +409,7 @@ fn protocol_change_keeps_the_constants_and_never_lowers_the_version() {
         let change = build_protocol_change(current, ProtocolVersion(version), edit);
         assert_error_contains(apply_change(current, &change, 1), expected);
     };
-    check(3, "protocol_version 3 is below the minimum 5", |_| {});
+    check(3, "protocol_version 3 is below the minimum 6", |_| {});
     check(5, "batch_ttl_ms is fixed", |parameters| {
         parameters.batch_ttl_ms += 1
     });

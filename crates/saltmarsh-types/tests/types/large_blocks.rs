@@ -76,7 +76,7 @@ fn encoded_default_block_limit_is_invalid() {
 #[test]
 fn only_versions_up_to_5_are_supported() {
     ProtocolVersion::V5.check_supported().unwrap();
-    assert_error_contains(ProtocolVersion(6).check_supported(), "range 1 to 5");
+    assert_error_contains(ProtocolVersion(7).check_supported(), "range 1 to 6");
 }
 
 #[test]
@@ -93,10 +93,13 @@ fn profile_raises_the_block_limit_only_if_the_version_permits_it() {
 fn transition_chain_contains_a_raised_block_limit() {
     let mut chain = SAMPLE.chain.fork_at(2);
     for limit in [32_000, 4000] {
-        let change =
-            testing::build_protocol_change(chain.validators(), ProtocolVersion::V5, |parameters| {
+        let change = testing::build_protocol_change(
+            chain.validators(),
+            ProtocolVersion::LATEST,
+            |parameters| {
                 parameters.max_block_transfers = limit;
-            });
+            },
+        );
         chain.append_validator_change(&change);
     }
     let transitions = &chain.transitions;

@@ -4,7 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use saltmarsh_client::Client;
-use saltmarsh_types::{Decode, Encode, Epoch, EvidenceFile, RestartHistory, TrustAnchor};
+use saltmarsh_types::{
+    Decode, Encode, Epoch, EvidenceFile, ExportedValidatorSet, Incarnation, RestartHistory,
+    TrustAnchor,
+};
 
 use crate::connection::ConnectionArguments;
 use crate::files::{create_directory, read_restarts, write_file};
@@ -58,7 +61,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             let validators = chain.get_validator_set(epoch).with_context(|| {
                 format!("epoch {epoch} is above the current epoch {current_epoch}")
             })?;
-            write_json_output(&output, validators)?;
+            let exported = ExportedValidatorSet {
+                validators: validators.clone(),
+                incarnation: fetch_approval_incarnation(&client).await?,
+            };
+            write_json_output(&output, &exported)?;
             print_line!(
                 "Wrote {}: the {} validators of epoch {epoch}, digest {}",
                 output.display(),
@@ -83,6 +90,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .await
         }
     }
+}
+
+/// Returns the incarnation that new approvals must name. An outdated one only makes validators refuse them.
+pub async fn fetch_approval_incarnation(client: &Client) -> Result<Incarnation> {
+    let history = client
+        .fetch_restart_history(&RestartHistory::default())
+        .await?;
+    Ok(history.get_new_approval_incarnation())
 }
 
 /// An existing `output` is only extended, so outdated validators cannot remove a record from it.

@@ -28,6 +28,7 @@ mod recovery;
 mod references;
 mod restart_history;
 mod restart_records;
+mod reversed_approvals;
 mod reversed_chain;
 mod runs;
 mod sdk;

@@ -96,7 +96,7 @@ fn moves_a_version_1_network_to_version_2() {
     network.prove_new_transfer("old.proof");
     network.workspace.assert_failure(
         "governance propose --parameter block_interval_ms=60",
-        "add --protocol-version 5",
+        "add --protocol-version 6",
     );
 
     network.change_membership("--protocol-version 2 --parameter max_accounts=5000");
@@ -160,10 +160,10 @@ fn refuses_parameters_that_cannot_apply() {
             "honest leaders would time out",
         ),
         ("--parameter view_timeout_ms=20000", "batches would expire"),
-        ("--protocol-version 1", "below the minimum 5"),
+        ("--protocol-version 1", "below the minimum 6"),
         (
-            "--protocol-version 6",
-            "outside the range 1 to 5 that this build supports",
+            "--protocol-version 7",
+            "outside the range 1 to 6 that this build supports",
         ),
     ] {
         workspace.assert_failure(&format!("governance propose {arguments}"), expected);
@@ -192,7 +192,7 @@ fn validator_stops_before_an_epoch_of_an_unsupported_version() {
     network.start_validators();
     let validators = network.read_validators();
     let protocol = Protocol {
-        version: ProtocolVersion(6),
+        version: ProtocolVersion(7),
         parameters: *validators.parameters(),
     };
     let proposal = MembershipProposal {
@@ -215,7 +215,7 @@ fn validator_stops_before_an_epoch_of_an_unsupported_version() {
         wait_until("the validator stops", || !network.cluster.is_running(0));
         assert_eq!(network.cluster.get_exit_status(0).unwrap().code(), Some(65));
         let log = std::fs::read_to_string(network.cluster.layout().get_log_file(0)).unwrap();
-        let message = "cannot execute epoch 1: protocol_version 6 is outside the range 1 to 5";
+        let message = "cannot execute epoch 1: protocol_version 7 is outside the range 1 to 6";
         assert!(log.matches(message).count() >= start_count, "{log}");
         network.cluster.start_validator(0).unwrap();
     }

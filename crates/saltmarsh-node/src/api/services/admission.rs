@@ -69,7 +69,9 @@ fn convert_batch_error(error: BatchError) -> ApiError {
     let code = match error {
         // These have a status instead.
         BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => ErrorCode::Internal,
-        BatchError::InvalidAuthorization(_) => ErrorCode::InvalidAuthorization,
+        BatchError::InvalidAuthorization(_) | BatchError::WrongIncarnation(_) => {
+            ErrorCode::InvalidAuthorization
+        }
         BatchError::ParticipantSuspended(_) => ErrorCode::ParticipantSuspended,
         BatchError::UnknownParticipant(_) => ErrorCode::UnknownSigner,
         BatchError::InvalidSignature(_) => ErrorCode::InvalidSignature,

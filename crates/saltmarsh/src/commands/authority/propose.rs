@@ -7,12 +7,11 @@ use anyhow::{Result, ensure};
 use saltmarsh_api::OperationJson;
 use saltmarsh_client::Client;
 use saltmarsh_crypto::generate_seed;
-use saltmarsh_types::{
-    AccountId, Authority, Digest, ParticipantId, ProposalContext, Reference, Transfer,
-};
+use saltmarsh_types::{AccountId, Authority, ParticipantId, ProposalContext, Reference, Transfer};
 
 use super::proposal::{Proposal, ProposedAction};
 use super::read_authority;
+use crate::commands::export::fetch_approval_incarnation;
 use crate::commands::participant::get_suspension_height;
 use crate::connection::ConnectionArguments;
 use crate::keys::read_public_key;
@@ -150,13 +149,14 @@ pub async fn write_proposal(arguments: Arguments) -> Result<()> {
     );
     let action = build_action(&client, arguments.action).await?;
     let current = client.get_authority(None).await?;
+    let incarnation = fetch_approval_incarnation(&client).await?;
     let chain_time_ms = client.generate_batch_id().await?.timestamp_ms();
     let proposal = Proposal {
         context: ProposalContext {
             network_id: *client.genesis().network_id(),
             authority_revision: current.authority_revision,
             valid_until_ms: chain_time_ms + arguments.valid_hours * 3_600_000,
-            nonce: Digest(generate_seed()),
+            nonce: ProposalContext::build_nonce(incarnation, generate_seed()),
         },
         action,
         authority: Authority::new(current.threshold, current.keys)?,

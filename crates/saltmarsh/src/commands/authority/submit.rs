@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::proposal::{Proposal, ProposedAction};
 use super::repetition::find_equal_transfer;
+use crate::commands::export::fetch_approval_incarnation;
 use crate::commands::governance::read_approvals;
 use crate::connection::ConnectionArguments;
 use crate::exit::UnknownExecution;
@@ -187,6 +188,9 @@ async fn build_batch(
         "the proposal has expired. It may have executed earlier, so check its effect before you propose it again"
     );
     check_revision(proposal, &current)?;
+    context
+        .check_incarnation(fetch_approval_incarnation(client).await?)
+        .context("the proposal was not submitted")?;
     let authority = Authority::new(current.threshold, current.keys)?;
     let approvals = read_approvals(approval_files, |approval| {
         Ok(authority.verify_approval(approval, &digest)?)

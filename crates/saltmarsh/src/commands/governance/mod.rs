@@ -13,7 +13,8 @@ use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::Signer;
 use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{
-    Approval, DescriptorFields, Digest, Height, MembershipProposal, ValidatorId, ValidatorSet,
+    Approval, DescriptorFields, Digest, ExportedValidatorSet, Height, Incarnation,
+    MembershipProposal, ValidatorId, ValidatorSet,
 };
 
 use self::protocol::{CurrentSetArguments, print_protocol_changes};
@@ -63,8 +64,11 @@ impl ReviewArguments {
     /// Reads, checks and prints the proposal, and returns it with the current set.
     fn review_proposal(&self) -> Result<(MembershipProposal, ValidatorSet)> {
         let proposal: MembershipProposal = read_json_document(&self.proposal)?;
-        let current = self.current.read_set(proposal.protocol.is_some())?;
-        let next = check_proposal(&proposal, &current)
+        let ExportedValidatorSet {
+            validators: current,
+            incarnation,
+        } = self.current.read_set(proposal.protocol.is_some())?;
+        let next = check_proposal(&proposal, &current, incarnation)
             .with_context(|| describe_inapplicable(&self.proposal, &current))?;
         print_proposal(&proposal, &current, &next)?;
         Ok((proposal, current))
@@ -141,7 +145,12 @@ fn describe_inapplicable(path: &Path, current: &ValidatorSet) -> String {
 }
 
 /// Checks everything except approvals, and returns the resulting set.
-fn check_proposal(proposal: &MembershipProposal, current: &ValidatorSet) -> Result<ValidatorSet> {
+fn check_proposal(
+    proposal: &MembershipProposal,
+    current: &ValidatorSet,
+    incarnation: Incarnation,
+) -> Result<ValidatorSet> {
+    proposal.check_incarnation(current, incarnation)?;
     let next = proposal.preview_validator_set(current, Height(0))?;
     next.protocol_version().check_supported()?;
     check_timing_change(current.parameters(), next.parameters())?;
@@ -190,6 +199,9 @@ fn print_proposal(
     }
     print_protocol_changes(current, next)?;
     print_field("network ID", proposal.network_id)?;
+    if !proposal.incarnation.is_first() {
+        print_field("incarnation", proposal.incarnation)?;
+    }
     for (label, set) in [("before", current), ("after", next)] {
         let (count, scheme, quorum) = (set.validator_count(), set.scheme(), set.quorum());
         print_field(

@@ -7,8 +7,8 @@ use saltmarsh_api::files::read_json_document;
 use saltmarsh_crypto::Scheme;
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{
-    DescriptorContext, DescriptorFields, MembershipProposal, Replacement, Validator,
-    ValidatorDescriptor, ValidatorId, ValidatorSet,
+    DescriptorContext, DescriptorFields, ExportedValidatorSet, MembershipProposal, Replacement,
+    Validator, ValidatorDescriptor, ValidatorId, ValidatorSet,
 };
 
 use super::protocol::{CurrentSetArguments, ProtocolArguments};
@@ -47,7 +47,10 @@ pub struct Arguments {
 }
 
 pub fn write_proposal(arguments: Arguments) -> Result<()> {
-    let current = arguments
+    let ExportedValidatorSet {
+        validators: current,
+        incarnation,
+    } = arguments
         .current
         .read_set(arguments.protocol.has_change())?;
     let scheme = arguments.scheme.unwrap_or(current.scheme());
@@ -58,6 +61,7 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
         Ok(descriptor)
     };
     let mut proposal = MembershipProposal {
+        incarnation: current.get_stated_incarnation(incarnation),
         protocol: arguments.protocol.build_protocol(&current)?,
         authority: arguments
             .authority_threshold
@@ -113,7 +117,7 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
         scheme == current.scheme() || unchanged_ids.is_empty(),
         "--scheme {scheme} requires replacing or removing validators {unchanged_ids:?}"
     );
-    let next = check_proposal(&proposal, &current)?;
+    let next = check_proposal(&proposal, &current, incarnation)?;
     write_proposal_output(&arguments.output, &proposal)?;
     print_proposal(&proposal, &current, &next)?;
     print_line!(

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use saltmarsh_client::Client;
 use saltmarsh_node::read_json;
 use saltmarsh_types::{
-    Genesis, MAX_ACCOUNTS, Parameters, Profile, Protocol, ProtocolVersion, ValidatorSet,
+    ExportedValidatorSet, Genesis, MAX_ACCOUNTS, Parameters, Profile, Protocol, ProtocolVersion,
+    ValidatorSet,
 };
 use serde_json::Value;
 
@@ -22,10 +23,11 @@ pub struct CurrentSetArguments {
 
 impl CurrentSetArguments {
     /// Reads the set, with the right parameters if `needs_parameters`.
-    pub fn read_set(&self, needs_parameters: bool) -> Result<ValidatorSet> {
-        let current: ValidatorSet = read_json(&self.validators)?;
+    pub fn read_set(&self, needs_parameters: bool) -> Result<ExportedValidatorSet> {
+        let exported: ExportedValidatorSet = read_json(&self.validators)?;
+        let current = exported.validators.clone();
         if !needs_parameters || current.protocol_version() != ProtocolVersion::V1 {
-            return Ok(current);
+            return Ok(exported);
         }
         let genesis: Genesis = read_json(&self.genesis)
             .context("a version 1 set takes its parameters from --genesis")?;
@@ -35,7 +37,10 @@ impl CurrentSetArguments {
             self.genesis.display(),
             self.validators.display()
         );
-        Ok(current.inherit_parameters(genesis.validator_set()))
+        Ok(ExportedValidatorSet {
+            validators: current.inherit_parameters(genesis.validator_set()),
+            ..exported
+        })
     }
 }
 

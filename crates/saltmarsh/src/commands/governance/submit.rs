@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use super::protocol::{check_account_limit, check_measured_latency};
 use super::quorum::check_next_quorum;
 use super::{check_timing_change, describe_inapplicable, read_approvals};
+use crate::commands::export::fetch_approval_incarnation;
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 
@@ -93,6 +94,9 @@ async fn check_and_submit(
     let current = chain.latest_validator_set();
     let height = client.get_finalized_height().await?.next();
     let describe_failure = || describe_inapplicable(&arguments.file, current);
+    change
+        .check_incarnation(current, fetch_approval_incarnation(client).await?)
+        .with_context(describe_failure)?;
     if let ValidatorChange::Membership { proposal, .. } = change {
         proposal
             .preview_validator_set(current, height)
@@ -275,7 +279,8 @@ fn find_transition<'a>(
                     .fields
                     .clone()
                     .into_validator(member.id, header.height);
-                descriptor.context == DescriptorContext::for_update(previous, member)
+                descriptor.context
+                    == DescriptorContext::for_update_in(previous, member, change.get_incarnation())
                     && next.find_member(member.id) == Some(&entry)
             }),
             ValidatorChange::Membership { proposal, .. } => proposal

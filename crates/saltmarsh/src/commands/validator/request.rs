@@ -8,8 +8,8 @@ use saltmarsh_crypto::{PublicKey, Scheme};
 use saltmarsh_node::{KeyDirectory, NodeKeys, read_json};
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{
-    DescriptorContext, DescriptorFields, GovernanceError, Validator, ValidatorDescriptor,
-    ValidatorId, ValidatorSet,
+    DescriptorContext, DescriptorFields, ExportedValidatorSet, GovernanceError, Validator,
+    ValidatorDescriptor, ValidatorId,
 };
 
 use super::descriptor::{parse_api_url, parse_name, parse_peer_address, print_changes};
@@ -131,17 +131,18 @@ impl NewEntry {
 impl EntryChange {
     fn sign_request(
         self,
-        build_context: fn(&ValidatorSet, &Validator, &PublicKey) -> DescriptorContext,
+        build_context: fn(&ExportedValidatorSet, &Validator, &PublicKey) -> DescriptorContext,
         new_scheme: Option<Scheme>,
         new_name: Option<String>,
         directory: &KeyDirectory,
     ) -> Result<ValidatorDescriptor> {
-        let validators: ValidatorSet = read_json(&self.validators)?;
+        let exported: ExportedValidatorSet = read_json(&self.validators)?;
+        let validators = &exported.validators;
         let member = match self.id {
             Some(id) => validators
                 .find_member(id)
                 .ok_or(GovernanceError::UnknownValidator(id))?,
-            None => find_own_entry(directory, &validators).context("cannot determine --id")?,
+            None => find_own_entry(directory, validators).context("cannot determine --id")?,
         };
         let member = member.clone();
         let administration_key = self
@@ -150,7 +151,7 @@ impl EntryChange {
             .map(read_public_key)
             .transpose()?
             .unwrap_or_else(|| member.administration_key.clone());
-        let context = build_context(&validators, &member, &administration_key);
+        let context = build_context(&exported, &member, &administration_key);
         let keys = if self.new_keys {
             let voting_keys = directory.read_voting_keys().unwrap_or_default();
             let mut earlier_keys = voting_keys.iter().rev().skip(1);
@@ -223,7 +224,9 @@ pub fn write_request(arguments: Arguments, directory: &KeyDirectory) -> Result<(
             directory,
         ),
         Purpose::Update(change) => change.sign_request(
-            |validators, member, _| DescriptorContext::for_update(validators, member),
+            |exported, member, _| {
+                DescriptorContext::for_update_in(&exported.validators, member, exported.incarnation)
+            },
             None,
             None,
             directory,
@@ -232,7 +235,14 @@ pub fn write_request(arguments: Arguments, directory: &KeyDirectory) -> Result<(
             scheme,
             name,
             change,
-        } => change.sign_request(DescriptorContext::for_replacement, scheme, name, directory),
+        } => change.sign_request(
+            |exported, member, key| {
+                DescriptorContext::for_replacement(&exported.validators, member, key)
+            },
+            scheme,
+            name,
+            directory,
+        ),
     }?;
     write_json_output(&arguments.output, &request)?;
     print_request(&request)?;
