@@ -1,10 +1,9 @@
 //! A full disk, and damage that no reader finds.
 
-use saltmarsh_storage::Lookup;
+use saltmarsh_types::ParticipantId;
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Height, ParticipantId};
 
-use crate::backfill::corrupt_files;
+use crate::backfill::{corrupt_file, list_files};
 use crate::cluster::{Cluster, SUBJECT};
 
 /// Finalizes `block_count` blocks, each with a batch of `transfer_count` transfers.
@@ -54,21 +53,14 @@ fn short_catch_up_completes_on_a_full_disk() {
 
 #[test]
 fn scrub_returns_to_old_blocks_while_the_history_grows_faster_than_its_minimum_rate() {
-    let mut cluster =
-        Cluster::with_config(4, |_, config| config.archiver.scrub_bytes_per_flush = 1024);
-    finalize_transfers(&mut cluster, 30, 500);
-    let get_first_block = |cluster: &Cluster| {
-        cluster
-            .get_store(SUBJECT)
-            .get_encoded_block(Height(1))
-            .unwrap()
-    };
-    assert!(matches!(get_first_block(&cluster), Lookup::Available(_)));
-    corrupt_files(&cluster, "segments/");
-    let mut has_found_damage = false;
-    for _ in 0..60 {
-        finalize_transfers(&mut cluster, 1, 500);
-        has_found_damage |= cluster.get_progress().downloaded_bytes > 0;
-    }
-    assert!(has_found_damage);
+    let mut cluster = Cluster::with_config(4, |_, config| {
+        config.archiver.scrub_bytes_per_flush = 16 << 10
+    });
+    finalize_transfers(&mut cluster, 60, 500);
+    let disk = &cluster.disks[SUBJECT];
+    corrupt_file(disk, &list_files(disk, "segments/")[0]);
+    assert_eq!(cluster.get_progress().downloaded_bytes, 0);
+    finalize_transfers(&mut cluster, 100, 500);
+    assert_ne!(cluster.get_progress().downloaded_bytes, 0);
+    cluster.assert_complete_history();
 }
