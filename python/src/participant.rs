@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use saltmarsh_client::api::files::ClientFile;
+use saltmarsh_client::types::BatchContent;
 use saltmarsh_client::{
     AccountId, Height, Outcome, ParticipantId, Resolution, SubmitError, TransferReceipt,
 };
@@ -14,13 +15,15 @@ use crate::convert::{extract_payment, extract_transfers, parse_argument, parse_p
 use crate::error::{IntoException, build_config_error};
 use crate::executor::Executor;
 use crate::feed::convert_entries;
-use crate::keys::{SIGNER_INTERRUPT, extract_signer};
+use crate::keys::{Key, SIGNER_INTERRUPT, extract_signer};
 use crate::receipts::ReceiptFactory;
 
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Participant {
     pub inner: saltmarsh_client::Participant,
     pub executor: Arc<Executor>,
+    /// Whether the key is in a token. No signal interrupts its calls, unlike those of a Python signer.
+    has_token: bool,
 }
 
 /// The results of consecutive transfers, so that their receipts share Python objects.
@@ -53,6 +56,8 @@ impl Participant {
                 .map_err(build_config_error)?,
         };
         Ok(Self {
+            has_token: inner.has_blocking_signer()
+                && signer.is_none_or(|signer| signer.is_instance_of::<Key>()),
             inner,
             executor: client.executor.clone(),
         })
@@ -72,6 +77,11 @@ impl Participant {
             parse_argument("batch_id", batch_id)?,
             extract_transfers(transfers)?,
         );
+        if self.has_token {
+            let signing =
+                (self.inner).sign_in_background(batch_id, BatchContent::Transfers(transfers));
+            return Ok(self.executor.block_on(py, signing)?.encoding().to_vec());
+        }
         let batch = py.detach(|| self.inner.sign_transfers(batch_id, &transfers));
         Ok(batch
             .map_err(|error| {

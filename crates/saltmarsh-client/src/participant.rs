@@ -109,6 +109,11 @@ impl Participant {
         self.signer.public_key()
     }
 
+    /// See [`Signer::can_block`].
+    pub fn has_blocking_signer(&self) -> bool {
+        self.signer.can_block()
+    }
+
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch
     /// identity, which executes at most once.
     pub fn sign_batch(&self, id: BatchId, content: &BatchContent) -> Result<Batch, SubmitError> {
@@ -271,8 +276,9 @@ impl Participant {
             .run_signer(move || sign_and_verify(&signer, &message))
             .await?;
         // The rotation ends the sessions of the old key, possibly before its acknowledgement.
-        let client = self.client.clone();
-        client.with_session_key(self.id, Arc::new(new_key.clone()));
+        if let Some(keys) = &self.client.shared.dispatch.pool.session_keys {
+            keys.propose_key(Arc::new(new_key.clone()));
+        }
         self.send_operation(Operation::RotateParticipantKey {
             participant: self.id,
             public_key,

@@ -2,6 +2,7 @@
 //!
 //! Around a rotation, validators differ in the key that they know, so the client keeps several.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -13,11 +14,49 @@ use saltmarsh_crypto::Digest;
 use saltmarsh_types::{NetworkId, ParticipantId};
 
 use crate::error::{ConfigError, SubmitError};
-use crate::keys::{Signer, load_signer, read_passphrase_file, sign_and_verify};
+use crate::keys::{Signer, is_pin_rejection, load_signer, read_passphrase_file, sign_and_verify};
 use crate::signer_runner::SignerRunner;
 
 /// Bounds the signatures that one refused session costs.
 const MAX_KEY_COUNT: usize = 4;
+
+/// The reason why no session is open.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Refusal {
+    pub reason: String,
+    /// Whether waiting can end it.
+    pub is_temporary: bool,
+}
+
+impl From<String> for Refusal {
+    fn from(reason: String) -> Self {
+        Self {
+            reason,
+            is_temporary: false,
+        }
+    }
+}
+
+impl From<SubmitError> for Refusal {
+    /// A signer does not classify its errors, so all but a rejected PIN count as an outage.
+    fn from(error: SubmitError) -> Self {
+        Self {
+            is_temporary: !is_pin_rejection(&error),
+            reason: error.to_string(),
+        }
+    }
+}
+
+impl From<ConfigError> for Refusal {
+    fn from(error: ConfigError) -> Self {
+        let is_temporary = matches!(&error, ConfigError::File(FileError::Io { cause, .. })
+            if !matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied));
+        Self {
+            reason: error.to_string(),
+            is_temporary,
+        }
+    }
+}
 
 /// The key of a configuration file. It is loaded for the first session, and again if its files change.
 #[derive(Debug, Clone)]
@@ -50,23 +89,45 @@ impl SessionKeySource {
         })
     }
 
-    fn load_key(&self) -> Result<Arc<dyn Signer>, ConfigError> {
-        load_signer(&self.location, || match &self.passphrase_file {
+    /// Wrong PINs lock a token, so it returns `rejection` until the files change.
+    fn load_key(
+        &self,
+        rejection: &mut Option<(SourceVersion, Refusal)>,
+    ) -> Result<Arc<dyn Signer>, Refusal> {
+        let version = self.read_version();
+        if let Some((_, refusal)) = rejection
+            .as_ref()
+            .filter(|rejection| rejection.0 == version)
+        {
+            return Err(refusal.clone());
+        }
+        let result = load_signer(&self.location, || match &self.passphrase_file {
             Some(path) => read_passphrase_file(path),
             None => Err(FileError::invalid(&self.location, "it requires passphrase_file").into()),
+        });
+        result.map_err(Refusal::from).inspect_err(|refusal| {
+            *rejection = is_pin_rejection(&refusal.reason).then(|| (version, refusal.clone()));
         })
     }
+}
+
+#[derive(Clone)]
+struct Candidate {
+    key: Arc<dyn Signer>,
+    /// Whether it is the new key of a rotation, and has opened no session.
+    is_proposed: bool,
 }
 
 pub(crate) struct SessionKeys {
     network_id: NetworkId,
     signer: OnceLock<ParticipantId>,
     /// In the order in which to try them.
-    keys: Mutex<Vec<Arc<dyn Signer>>>,
+    keys: Mutex<Vec<Candidate>>,
     source: Option<SessionKeySource>,
-    /// The version of `source` at the client's start or at the latest load, and the error of that load.
-    /// A failed load is not repeated for the same version, because wrong PINs lock a token.
-    source_state: tokio::sync::Mutex<(SourceVersion, Option<String>)>,
+    /// The version of `source` at the client's start or at the latest successful load.
+    source_version: tokio::sync::Mutex<SourceVersion>,
+    /// A load holds it even beyond its timeout, so no later one repeats a PIN whose result is pending.
+    pin_rejection: Arc<Mutex<Option<(SourceVersion, Refusal)>>>,
     runner: SignerRunner,
 }
 
@@ -78,7 +139,8 @@ impl SessionKeys {
             signer: (source.as_ref()).map_or_else(OnceLock::new, |source| source.signer.into()),
             keys: Mutex::default(),
             source,
-            source_state: (version.unwrap_or_default(), None).into(),
+            source_version: version.unwrap_or_default().into(),
+            pin_rejection: Arc::default(),
             runner: SignerRunner::default(),
         }
     }
@@ -97,33 +159,58 @@ impl SessionKeys {
     }
 
     pub fn prefer_key(&self, key: Arc<dyn Signer>) {
+        self.insert_key(key, false);
+    }
+
+    /// Makes the new key of a rotation the first to try. Failed rotations displace no other key.
+    pub fn propose_key(&self, key: Arc<dyn Signer>) {
+        self.insert_key(key, true);
+    }
+
+    fn insert_key(&self, key: Arc<dyn Signer>, mut is_proposed: bool) {
         // The destructor of a signer may block, so it runs after the lock is released.
         let _previous_keys = {
             let mut keys = self.keys.lock();
-            let others = keys
-                .iter()
-                .filter(|other| other.public_key() != key.public_key());
-            let updated = [&key].into_iter().chain(others).take(MAX_KEY_COUNT);
-            let updated = updated.cloned().collect();
+            let (equal, mut updated): (Vec<_>, Vec<_>) = (keys.iter().cloned())
+                .partition(|other| other.key.public_key() == key.public_key());
+            is_proposed &= equal.iter().all(|other| other.is_proposed);
+            if updated.len() == MAX_KEY_COUNT {
+                let index = updated.iter().rposition(|other| other.is_proposed);
+                updated.remove(index.unwrap_or(MAX_KEY_COUNT - 1));
+            }
+            updated.insert(0, Candidate { key, is_proposed });
             std::mem::replace(&mut *keys, updated)
         };
     }
 
-    /// Returns at least one key, or the reason why there is none.
-    pub async fn list_keys(&self) -> Result<Vec<Arc<dyn Signer>>, String> {
-        let (version, error) = &mut *self.source_state.lock().await;
+    /// Returns at least one key, and the failure of `source`, whose key may be the registered one.
+    pub async fn list_keys(&self) -> Result<(Vec<Arc<dyn Signer>>, Option<Refusal>), Refusal> {
+        let (mut version, mut failure) = (self.source_version.lock().await, None);
         if let Some(source) = self.source.clone()
             && let latest_version = source.read_version()
-            && (latest_version != *version || (error.is_none() && self.keys.lock().is_empty()))
+            && (latest_version != *version || self.keys.lock().is_empty())
         {
-            let result = self.runner.run_signer(move || Ok(source.load_key())).await;
-            let result = result.unwrap_or_else(|error| Err(ConfigError::Key(error.to_string())));
-            *error = result.as_ref().err().map(ToString::to_string);
-            *version = latest_version;
-            result.into_iter().for_each(|key| self.prefer_key(key));
+            let rejection = self.pin_rejection.clone();
+            let load_key = move || Ok(source.load_key(&mut rejection.lock()));
+            match self
+                .runner
+                .run_signer(load_key)
+                .await
+                .map_err(Refusal::from)
+                .flatten()
+            {
+                Ok(key) => {
+                    *version = latest_version;
+                    self.prefer_key(key);
+                }
+                Err(refusal) => failure = Some(refusal),
+            }
         }
-        let keys = Some(self.keys.lock().clone()).filter(|keys| !keys.is_empty());
-        keys.ok_or_else(|| error.clone().unwrap_or_default())
+        let keys = Vec::from_iter(self.keys.lock().iter().map(|entry| entry.key.clone()));
+        match keys.is_empty() {
+            true => Err(failure.unwrap_or_default()),
+            false => Ok((keys, failure)),
+        }
     }
 
     pub async fn sign_request(

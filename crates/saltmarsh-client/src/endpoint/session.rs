@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{Endpoint, ResponseHead, build_authorization};
 use crate::connection::{Address, RequestBody};
 use crate::observer::{Observation, RequestObservation};
-use crate::session_keys::SessionKeys;
+use crate::session_keys::{Refusal, SessionKeys};
 use crate::{ClientError, Request, TransportError};
 
 /// A request renews a session of this age in the background.
@@ -41,8 +41,7 @@ const PUBLIC_ROUTES: [&str; 5] = [
 ];
 
 struct Session {
-    /// Or the reason why the session was refused.
-    authorization: Result<HeaderValue, String>,
+    authorization: Result<HeaderValue, Refusal>,
     created_at: Instant,
 }
 
@@ -161,10 +160,14 @@ impl Endpoint {
         slot.discard_session(&session);
         let error = head.read_body().await?.check_status().err();
         let error = error.expect("the status is an error");
-        let Err(reason) = &session.authorization else {
+        let Err(Refusal {
+            reason,
+            is_temporary,
+        }) = &session.authorization
+        else {
             return Err(error);
         };
-        let code = match session.created_at < started_at {
+        let code = match *is_temporary || session.created_at < started_at {
             true => ErrorCode::SessionExpired,
             false => ErrorCode::Unauthenticated,
         };
@@ -213,25 +216,28 @@ impl Endpoint {
         keys: &SessionKeys,
         previous: Option<&HeaderValue>,
         opening: &mut Opening,
-    ) -> Result<Result<HeaderValue, String>, ClientError> {
+    ) -> Result<Result<HeaderValue, Refusal>, ClientError> {
         if !address.is_confidential() {
-            return Ok(Err("it requires https or a loopback address".into()));
+            return Ok(Err("it requires https or a loopback address"
+                .to_owned()
+                .into()));
         }
         let request = Request::new(paths::SESSION_NONCE, &[], ());
         let nonce = match self.exchange_json(request, previous).await? {
             Ok(SessionNonceResponse { nonce }) => nonce,
-            Err(reason) => {
+            Err(Refusal { reason, .. }) => {
                 return Ok(Err(format!(
                     "the server issues no nonce, as before release 0.5.0 ({reason})"
-                )));
+                )
+                .into()));
             }
         };
         opening.started_at = Some(Instant::now());
-        let candidates = match keys.list_keys().await {
-            Ok(candidates) => candidates,
-            Err(reason) => return Ok(Err(reason)),
+        let (candidates, load_failure) = match keys.list_keys().await {
+            Ok(result) => result,
+            Err(refusal) => return Ok(Err(refusal)),
         };
-        let mut first_refusal = None;
+        let mut refusals = Vec::new();
         for key in candidates {
             let result = match keys
                 .sign_request(key.clone(), nonce, &address.base_url)
@@ -243,25 +249,27 @@ impl Endpoint {
                         .with_body(JSON_CONTENT_TYPE, body.into());
                     self.exchange_json(request, previous).await?
                 }
-                Err(error) => Err(error.to_string()),
+                Err(error) => Err(error.into()),
             };
-            match result.and_then(|body: SessionResponse| build_authorization(&body.token)) {
+            match result.and_then(|body: SessionResponse| Ok(build_authorization(&body.token)?)) {
                 Ok(authorization) => {
                     keys.prefer_key(key);
                     return Ok(Ok(authorization));
                 }
-                Err(reason) => _ = first_refusal.get_or_insert(reason),
+                Err(refusal) => refusals.push(refusal),
             }
         }
-        Ok(Err(first_refusal.unwrap_or_default()))
+        // A key that could not be tried may be the registered one.
+        let refusals = refusals.into_iter().chain(load_failure);
+        let refusal = refusals.min_by_key(|refusal| !refusal.is_temporary);
+        Ok(Err(refusal.unwrap_or_default()))
     }
 
-    /// The inner error is the message of a refusal that the server would repeat.
     async fn exchange_json<T: DeserializeOwned>(
         &self,
         mut request: Request,
         authorization: Option<&HeaderValue>,
-    ) -> Result<Result<T, String>, ClientError> {
+    ) -> Result<Result<T, Refusal>, ClientError> {
         request.max_response_bytes = MAX_RESPONSE_BYTES;
         let build_body = || Either::Left(request.build_body());
         let exchange = async {
@@ -274,7 +282,10 @@ impl Endpoint {
         })??;
         let is_refusal = (400..429).contains(&response.status) && response.status != 408;
         match response.check_status() {
-            Err(ClientError::Api { response, .. }) if is_refusal => Ok(Err(response.message)),
+            Err(ClientError::Api { response, .. }) if is_refusal => Ok(Err(Refusal {
+                is_temporary: response.code == ErrorCode::SessionExpired,
+                reason: response.message,
+            })),
             result => result?.parse_json().map(Ok),
         }
     }

@@ -1,5 +1,7 @@
 //! Signing keys in files, in PKCS#11 tokens, or behind any other [`Signer`].
 
+#[cfg(feature = "pkcs11")]
+mod exit_guard;
 mod pem;
 #[cfg(feature = "pkcs11")]
 mod pkcs11;
@@ -23,6 +25,13 @@ use crate::{ConfigError, SubmitError};
 pub type SignerError = Box<dyn std::error::Error + Send + Sync>;
 /// The passphrase of a key file, or the PIN of a token.
 pub type Passphrase = Zeroizing<String>;
+
+const REJECTED_PIN: &str = "the token has rejected the PIN";
+
+/// Whether `error` has a cause that must not be tried again, because that would lock a token.
+pub(crate) fn is_pin_rejection(error: &impl ToString) -> bool {
+    error.to_string().contains(REJECTED_PIN)
+}
 
 /// A key whose secret part need not be in this process.
 pub trait Signer: Send + Sync + 'static {

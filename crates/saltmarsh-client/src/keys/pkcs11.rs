@@ -17,7 +17,8 @@ use cryptoki::types::AuthPin;
 use parking_lot::Mutex;
 use saltmarsh_crypto::{PublicKey, Scheme};
 
-use super::{Pkcs11Uri, Signer, SignerError};
+use super::exit_guard::{register_exit_handler, run_before_exit};
+use super::{Pkcs11Uri, REJECTED_PIN, Signer, SignerError};
 use crate::ConfigError;
 
 type Result<T, E = SignerError> = std::result::Result<T, E>;
@@ -62,24 +63,26 @@ impl<T> Replaceable<T> {
 
 impl Pkcs11Signer {
     pub fn open(uri: Pkcs11Uri, pin: &str) -> Result<Self, ConfigError> {
-        Self::from_token(Token::new(uri, pin))
+        Self::from_token(|| Token::new(uri, pin))
     }
 
     /// Generates the key pair that `uri` names. The token never exports its secret key.
     pub fn generate(uri: Pkcs11Uri, pin: &str) -> Result<Self, ConfigError> {
-        Self::from_token(
-            Token::new(uri, pin).and_then(|mut token| token.generate_key_pair().map(|()| token)),
-        )
+        Self::from_token(|| {
+            Token::new(uri, pin).and_then(|mut token| token.generate_key_pair().map(|()| token))
+        })
     }
 
-    fn from_token(token: Result<Token>) -> Result<Self, ConfigError> {
-        let signer = token.and_then(|mut token| {
+    fn from_token(open_token: impl FnOnce() -> Result<Token> + Send) -> Result<Self, ConfigError> {
+        let signer = run_on_temporary_thread(|| {
+            let mut token = open_token()?;
             Ok(Self {
                 public_key: token.read_public_key()?,
                 template: Mutex::new(token.clone_without_session()),
                 token: Replaceable::new(token),
             })
         });
+        register_exit_handler();
         signer.map_err(|reason| ConfigError::Key(format!("cannot use the PKCS#11 key: {reason}")))
     }
 }
@@ -109,11 +112,14 @@ impl Signer for Pkcs11Signer {
 /// A module may register such destructors, as OpenSSL does. On a pool's thread they can run during
 /// the exit of the process, after the module's exit handler has freed their data.
 fn run_on_temporary_thread<T: Send>(operation: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().spawn_scoped(scope, operation)?;
-        // Unlike the end of the scope, `join` waits for the destructors.
-        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
-    })
+    let result = run_before_exit(|| {
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().spawn_scoped(scope, operation)?;
+            // Unlike the end of the scope, `join` waits for the destructors.
+            thread.join().unwrap_or_else(|panic| resume_unwind(panic))
+        })
+    });
+    result.ok_or("the process exits")?
 }
 
 struct Token {
@@ -123,6 +129,14 @@ struct Token {
     pin: Arc<Mutex<Option<AuthPin>>>,
     /// With the handle of the secret key.
     session: Option<(Session, ObjectHandle)>,
+}
+
+impl Drop for Token {
+    /// Closing the session calls the module.
+    fn drop(&mut self) {
+        run_before_exit(|| self.session = None);
+        std::mem::forget(self.session.take());
+    }
 }
 
 impl Token {
@@ -182,15 +196,15 @@ impl Token {
     }
 
     fn log_in(&mut self, session: &Session) -> Result<()> {
-        const REJECTED_PIN: &str = "the token has rejected the PIN";
-        let pin = self.pin.lock().clone().ok_or(REJECTED_PIN)?;
-        match session.login(UserType::User, Some(&pin)) {
+        // The lock keeps other sessions from sending the PIN while its result is pending.
+        let mut pin = self.pin.lock();
+        match session.login(UserType::User, Some(pin.as_ref().ok_or(REJECTED_PIN)?)) {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
             Err(Error::Pkcs11(
                 RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
                 _,
             )) => {
-                *self.pin.lock() = None;
+                *pin = None;
                 Err(REJECTED_PIN.into())
             }
             Err(error) => Err(error.into()),

@@ -32,6 +32,7 @@ mod reversed_approvals;
 mod reversed_chain;
 mod runs;
 mod sdk;
+mod session_faults;
 mod sessions;
 mod status;
 mod streams;

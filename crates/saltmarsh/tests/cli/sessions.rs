@@ -100,7 +100,11 @@ async fn signature_opens_one_session_at_one_url_until_the_key_is_rotated() {
     // The first server hands out the nonce of the second, and relays the signature.
     let mut relayed = sign_request(urls[1], urls[0], 0).await;
     expect_refusal(urls[1], &relayed, "is not a URL of this server").await;
-    expect_refusal(urls[0], &relayed, "has not issued the nonce").await;
+    let error = post_session(urls[0], &relayed).await.unwrap_err();
+    assert!(
+        error.contains("session_expired") && error.contains("has not issued the nonce"),
+        "{error}"
+    );
     relayed.url = urls[1].to_owned();
     expect_refusal(urls[1], &relayed, "not of the registered key").await;
     let foreign = sign_request(urls[0], urls[0], 1).await;

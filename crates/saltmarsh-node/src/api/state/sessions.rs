@@ -96,8 +96,8 @@ impl Sessions {
             .filter(|&time| now < time + NONCE_LIFETIME)
             .ok_or_else(|| {
                 let message =
-                    format!("this server has not issued the nonce in the last {NONCE_LIFETIME:?}");
-                ApiError::new(ErrorCode::Unauthenticated, message)
+                    format!("this server has not issued the nonce in the last {NONCE_LIFETIME:?}; get a new one, from a URL that leads to only one process");
+                ApiError::new(ErrorCode::SessionExpired, message)
             })
     }
 
@@ -112,12 +112,13 @@ impl Sessions {
         let mut signers = self.signers.write();
         let record = signers.entry(signer).or_default();
         let nonces = &mut record.used_nonces;
-        if !nonces.insert(issued_at)
-            || (nonces.len() > MAX_USED_NONCES && nonces.pop_first() == Some(issued_at))
-        {
-            let message =
-                format!("the participant has used this nonce, or {MAX_USED_NONCES} later ones");
+        if !nonces.insert(issued_at) {
+            let message = "the participant has used this nonce";
             return Err(ApiError::new(ErrorCode::Unauthenticated, message));
+        }
+        if nonces.len() > MAX_USED_NONCES && nonces.pop_first() == Some(issued_at) {
+            let message = format!("the participant has used {MAX_USED_NONCES} later nonces");
+            return Err(ApiError::new(ErrorCode::SessionExpired, message));
         }
         record.key.take_if(|(previous, _)| previous != key);
         let (_, first_opened_at) = record.key.get_or_insert_with(|| (key.clone(), now));
