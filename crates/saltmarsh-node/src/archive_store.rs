@@ -14,6 +14,7 @@ use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt};
+use parking_lot::Mutex;
 use saltmarsh_storage::{INCARNATION_PREFIX, ObjectStore, StorageError, create_private_directory};
 use saltmarsh_types::NetworkId;
 use tokio::runtime::Runtime;
@@ -224,9 +225,15 @@ impl ObjectStore for ArchiveStore {
         let Some((last, others)) = requests.split_last_mut() else {
             return;
         };
+        // This thread runs the requests for which the system refuses another one.
+        let others = Vec::from_iter(others.iter_mut().map(Mutex::new));
         std::thread::scope(|scope| {
-            for request in others {
-                scope.spawn(request);
+            for request in &others {
+                let run_request = || request.lock()();
+                let builder = std::thread::Builder::new();
+                if builder.spawn_scoped(scope, run_request).is_err() {
+                    run_request();
+                }
             }
             last();
         });
@@ -282,8 +289,6 @@ mod tests {
     use std::collections::HashSet;
     use std::io::{BufRead, BufReader};
     use std::sync::Arc;
-
-    use parking_lot::Mutex;
 
     use super::*;
 

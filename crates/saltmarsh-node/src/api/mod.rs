@@ -19,3 +19,4 @@ mod state;
 pub use self::routes::build_openapi_document;
 pub(crate) use self::server::ApiServer;
 pub(crate) use self::state::address_signer::LatestSetFn;
+pub(crate) use self::state::worker_pool::is_in_read_job;

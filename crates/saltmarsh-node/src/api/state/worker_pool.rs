@@ -52,6 +52,15 @@ pub enum JobClass {
 type QueueKey = (Owner, JobClass);
 type Job = BoxFuture<'static, ()>;
 
+/// Whether this thread runs a job that only reads. Its panic must fail only its request, because a
+/// client repeats that at the other validators, and would stop a quorum.
+pub fn is_in_read_job() -> bool {
+    let is_read = |step: &Step| step.key.1 != JobClass::Submission;
+    let result = CURRENT_STEP
+        .try_with(|step| (step.try_borrow()).is_ok_and(|step| step.as_ref().is_some_and(is_read)));
+    result.unwrap_or(false)
+}
+
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
@@ -140,7 +149,7 @@ impl WorkerPool {
                 blocked_time: Duration::ZERO,
             }));
             let started_at = Instant::now();
-            // The process's panic hook handles a panic of the job.
+            // A panic drops the job. The process's hook decides whether the node stops.
             let result = catch_unwind(AssertUnwindSafe(|| {
                 job.as_mut().poll(&mut Context::from_waker(Waker::noop()))
             }));
@@ -223,6 +232,27 @@ mod tests {
     use saltmarsh_types::ParticipantId;
 
     use super::*;
+
+    #[test]
+    fn worker_identifies_read_jobs_and_outlives_their_panics() {
+        let pool = Arc::new(WorkerPool::default());
+        let run_job = |class, job: fn() -> bool| {
+            let output = pool.spawn_job(Owner::Anonymous, class, async move { job() });
+            output.blocking_recv().ok()
+        };
+        let results = std::thread::scope(|scope| {
+            scope.spawn(|| pool.run_worker());
+            let results = [
+                run_job(JobClass::Long, || panic!("the read fails")),
+                run_job(JobClass::Long, is_in_read_job),
+                run_job(JobClass::Submission, is_in_read_job),
+            ];
+            pool.close();
+            results
+        });
+        assert_eq!(results, [None, Some(true), Some(false)]);
+        assert!(!is_in_read_job());
+    }
 
     #[test]
     fn blocked_jobs_delay_no_other_queue_and_all_complete() {
