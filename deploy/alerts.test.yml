@@ -5,7 +5,7 @@ tests:
   # A network of 151 validators loses 30 after 5 minutes and stalls after 10.
   - interval: 15s
     input_series:
-      - { series: saltmarsh_finalized_height, values: 0+37x40 1480+0x20 }
+      - { series: saltmarsh_executed_height, values: 0+37x40 1480+0x20 }
       - { series: saltmarsh_voting_peers, values: 150+0x20 120+0x40 }
       - { series: saltmarsh_voting, values: 1+0x60 }
       - { series: saltmarsh_validators, values: 151+0x60 }
@@ -21,6 +21,19 @@ tests:
           - { labels: '{alertname="SaltmarshFinalityStalled"}', value: 1 }
           - { labels: '{alertname="SaltmarshInvalidSignatures"}', value: 1 }
           - { labels: '{alertname="SaltmarshQuorumAtRisk"}', value: 1 }
+
+  # Validator a has restarted without a quorum, so it has no finalized height. Validator b downloads a snapshot.
+  - interval: 15s
+    input_series:
+      - { series: 'saltmarsh_executed_height{instance="a"}', values: 900+0x20 }
+      - { series: 'saltmarsh_executed_height{instance="b"}', values: 0+0x20 }
+      - { series: 'saltmarsh_sync_blocks_behind{instance="a"}', values: 0+0x20 }
+      - { series: 'saltmarsh_sync_blocks_behind{instance="b"}', values: 900+0x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="SaltmarshFinalityStalled", instance="a"}', value: 1 }
 
   # One of three clocks is 5 minutes behind, and the API certificate expires after 10 minutes.
   - interval: 15s

@@ -14,7 +14,7 @@ groups:
           runbook_url: docs/operators/runbooks.md#a-validator-is-down
 
       - alert: SaltmarshFinalityStalled
-        expr: changes(saltmarsh_finalized_height[1m]) == 0
+        expr: changes(saltmarsh_executed_height[1m]) == 0 unless saltmarsh_sync_blocks_behind > 0
         for: 30s
         labels:
           severity: critical
@@ -50,7 +50,7 @@ groups:
           runbook_url: docs/operators/runbooks.md#a-follower-lags
 
       - alert: SaltmarshQuorumAtRisk
-        expr: saltmarsh_voting_peers + saltmarsh_voting - saltmarsh_quorum < (saltmarsh_validators - saltmarsh_quorum) / 2
+        expr: saltmarsh_voting_peers + saltmarsh_voting - saltmarsh_quorum < (saltmarsh_validators - saltmarsh_quorum) / 2 unless saltmarsh_sync_blocks_behind > 0
         for: 2m
         labels:
           severity: warning

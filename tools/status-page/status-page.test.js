@@ -1,7 +1,7 @@
 // Tests the status page in Chromium against four processes of the binary that SALTMARSH names.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, afterEach, before, beforeEach, test } from "node:test";
+import { promisify } from "node:util";
 import { launchBrowser } from "./browser.js";
 
 const TIMEOUT_MS = 60_000;
@@ -29,9 +30,8 @@ function getConfigFile(index) {
 }
 
 async function generateNetwork() {
-  const devnet = spawn(process.env.SALTMARSH, ["devnet", "--output-directory", directory], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
+  const options = ["devnet", "--followers", "1", "--output-directory", directory];
+  const devnet = spawn(process.env.SALTMARSH, options, { stdio: ["ignore", "pipe", "inherit"] });
   createInterface(devnet.stdout).on("line", (line) => {
     if (line.startsWith("status page")) {
       url = line.split(" ").at(-1);
@@ -207,6 +207,46 @@ test("looks up a reference, a batch and a block within the token's scope", async
   }
 });
 
+test("shows a hold as open, accepted, rejected or expired", async () => {
+  const runCommand = (...options) =>
+    promisify(execFile)(process.env.SALTMARSH, [...options, "--json"], {
+      cwd: directory,
+      env: { ...process.env, SALTMARSH_STATE_DIRECTORY: join(directory, "state") },
+    });
+  const runAsPayee = (...options) => runCommand(...options, "--config", "participants/1.toml");
+  const waitForOutcome = async (reference, expected) => {
+    const deadline = Date.now() + TIMEOUT_MS;
+    for (;;) {
+      await submitLookup(reference);
+      await waitForText("#lookup-result", "Final transfers");
+      const text = await page.locator("#lookup-result").textContent();
+      assert.doesNotMatch(text, /rejected \(h/);
+      if (text.includes(expected)) return;
+      assert.ok(Date.now() < deadline, text);
+    }
+  };
+  await submitToken("participant");
+  for (const [reference, timeoutS, action, exitCode, expected] of [
+    ["HOLD-1", 50, ["accept"], 0, "hold, accepted and paid"],
+    ["HOLD-2", 50, ["reject", "--reason", "AC04"], 3, "hold, rejected by the payee (AC04)"],
+    ["HOLD-3", 15, [], 3, "hold, expired unpaid"],
+  ]) {
+    const command = `transfer --from 0 --to 300 --amount 1 --hold --deadline-in-s ${timeoutS}`;
+    const payment = runCommand(...command.split(" "), "--reference", reference).catch(
+      (error) => error,
+    );
+    await waitForOutcome(reference, "hold, open until");
+    if (action.length > 0) {
+      const [hold] = JSON.parse((await runAsPayee("hold", "list")).stdout).holds;
+      await submitLookup(`0:${hold.batch_id}`);
+      await waitForText("#lookup-result", "1 held");
+      await runAsPayee("hold", ...action, hold.cursor).catch((error) => error);
+    }
+    assert.equal((await payment).code ?? 0, exitCode);
+    await waitForOutcome(reference, expected);
+  }
+});
+
 test("finds text references, and a number as both a reference and a height", async () => {
   await submitToken("operator");
   const references = [
@@ -253,6 +293,36 @@ test("counts the transfers, and marks its own validator", async () => {
   await waitForText("#height-detail", new RegExp(`transfers in total: ${count + 1}$`));
   await waitForText("#validators td", /^validator-0 \(this validator\)$/);
   assert.equal(await page.locator("#validators td", { hasText: "this validator" }).count(), 1);
+});
+
+test("shows a follower as ready, and claims nothing about votes", async () => {
+  const configFile = join(directory, "followers", "0", "node.toml");
+  const follower = spawn(process.env.SALTMARSH, ["follow", "--config", configFile], {
+    stdio: "ignore",
+  });
+  const exit = once(follower, "exit");
+  const followerPage = await browser.newPage();
+  try {
+    const [, address] = readFileSync(configFile, "utf8").match(
+      /\[api\].*?listen_address = "(.*?)"/s,
+    );
+    const deadline = Date.now() + TIMEOUT_MS;
+    while (!(await fetch(`http://${address}/health/ready`).catch(() => undefined))?.ok) {
+      assert.ok(Date.now() < deadline, "the follower did not become ready");
+      await new Promise((resolve) => setTimeout(resolve, 100));
+    }
+    await followerPage.goto(`http://${address}`);
+    await followerPage.locator("h1", { hasText: /^Follower$/ }).waitFor();
+    for (let count = 0; count < 2; count++) await followerPage.waitForResponse("**/v1/status");
+    await followerPage.locator("#readiness", { hasText: /^Ready$/i }).waitFor();
+    assert.equal(await followerPage.locator("#validators tr").count(), 4);
+    const text = await followerPage.locator("body").innerText();
+    assert.doesNotMatch(text, /this validator|disconnected|not voting|at risk/i);
+  } finally {
+    await followerPage.close();
+    follower.kill("SIGKILL");
+    await exit;
+  }
 });
 
 test("shows markup in a validator's name as text", async () => {

@@ -43,6 +43,7 @@ impl TermFailure {
             name += " (this validator)";
         }
         let reason = match self.source {
+            _ if own_id.is_follower() => "for a cause that only the validators' status has",
             FailureSource::Chain => "while this validator was stopped, disconnected or behind",
             FailureSource::Nullification(cause) => {
                 describe_cause(cause.unwrap_or(FailureCause::PeersNullified))
@@ -107,7 +108,24 @@ impl TermHistory {
 
 #[cfg(test)]
 mod tests {
+    use saltmarsh_types::testing::{TestConfig, TestNetwork};
+
     use super::*;
+
+    #[test]
+    fn follower_does_not_explain_a_failure_by_its_own_absence() {
+        let network = TestNetwork::new(&TestConfig::default());
+        let failure = TermFailure {
+            term: 7,
+            leader: Some(ValidatorId(1)),
+            ended_at_ms: 0,
+            source: FailureSource::Chain,
+        };
+        for (own_id, is_absent) in [(ValidatorId(0), true), (ValidatorId::FIRST_FOLLOWER, false)] {
+            let description = failure.build_description(network.validators(), own_id);
+            assert_eq!(description.contains("was stopped"), is_absent);
+        }
+    }
 
     #[test]
     fn keeps_the_first_report_of_each_of_the_latest_terms() {

@@ -48,12 +48,25 @@ impl Machine {
 /// Returns the lowest limit of the process's control group and its ancestors, as a container or a
 /// systemd unit sets it. `membership` is the text of `/proc/self/cgroup`.
 fn read_memory_limit(root_directory: &Path, membership: &str) -> Option<usize> {
-    let group = membership
-        .lines()
-        .find_map(|line| line.strip_prefix("0::/"));
-    Path::new(group.unwrap_or_default())
-        .ancestors()
-        .filter_map(|group| fs::read_to_string(root_directory.join(group).join("memory.max")).ok())
+    let find_group = |controller: &str| {
+        let group = membership.lines().find_map(|line| {
+            let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+            (controllers.split(',').any(|name| name == controller)).then_some(group)
+        });
+        Path::new(group.unwrap_or_default())
+    };
+    // Version 2 has one hierarchy without a name, and version 1 has one per controller.
+    let limit_files = [
+        ("", "memory.max"),
+        ("", "memory.high"),
+        ("memory", "memory.limit_in_bytes"),
+    ];
+    let paths = limit_files.into_iter().flat_map(|(controller, name)| {
+        let groups = find_group(controller).ancestors();
+        groups.map(move |group| root_directory.join(controller).join(group).join(name))
+    });
+    paths
+        .filter_map(|path| fs::read_to_string(path).ok())
         // A group without a limit has the value `max`.
         .filter_map(|text| text.trim().parse().ok())
         .min()
@@ -124,6 +137,26 @@ mod tests {
             assert_eq!(
                 read_memory_limit(root.path(), membership),
                 Some(expected_bytes)
+            );
+        }
+    }
+
+    #[test]
+    fn memory_limit_includes_version_1_and_the_throttling_limit() {
+        let membership = "5:cpu,memory:/docker/node\n0::/unit\n";
+        for name in [
+            "memory/docker/node/memory.limit_in_bytes",
+            "memory/memory.limit_in_bytes",
+            "unit/memory.high",
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            let path = root.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "3000\n").unwrap();
+            assert_eq!(
+                read_memory_limit(root.path(), membership),
+                Some(3000),
+                "{name}"
             );
         }
     }

@@ -201,6 +201,10 @@ async fn recovering_validator_lists_the_members_only_on_request_and_without_a_po
     assert_eq!((response.finalized_height, response.term), (None, None));
     let states = response.validators.iter().map(|member| member.is_connected);
     assert!(states.eq([true, false, false, false]));
+    // The alert for the quorum needs these.
+    for line in ["saltmarsh_validators 4", "saltmarsh_quorum 3"] {
+        endpoint.wait_for_metric(line).await;
+    }
 }
 
 #[tokio::test]

@@ -8,7 +8,8 @@ import { parseReference, parseUuid, UUID_PATTERN } from "./reference.js";
 /**
  * @typedef {{summary: string, records: Record<string, string | number>[]}} LookupResult
  * @typedef {{cursor: string, timestamp_ms: number, participant: number, batch_id: string,
- *   transfer_index: number, payer: number, payee: number, amount: string, outcome: string}} Entry
+ *   transfer_index: number, payer: number, payee: number, amount: string, outcome: string,
+ *   deadline_ms?: number, hold_cursor?: string, rejection_reason?: string}} Entry
  */
 
 const MAX_ENTRY_COUNT = 50;
@@ -41,7 +42,45 @@ function formatSigner(signer) {
 
 /** @param {string} outcome */
 function formatOutcome(outcome) {
-  return outcome === "settled" ? outcome : `rejected (${outcome.replaceAll("_", " ")})`;
+  switch (outcome) {
+    case "settled":
+      return outcome;
+    case "held":
+      return "held (a lookup of the reference shows whether it is paid)";
+    case "hold_rejected":
+      return "rejection of a hold";
+    case "hold_not_open":
+      return "not executed (the hold is not open, and may have been paid)";
+    default:
+      return `rejected (${outcome.replaceAll("_", " ")})`;
+  }
+}
+
+/**
+ * An expiry has no receipt, so only a search up to a block after the deadline shows it.
+ * @param {Entry} hold @param {Entry[]} entries
+ * @param {number | undefined} searchedUntilMs Absent if `entries` can lack a resolution.
+ */
+function formatHold(hold, entries, searchedUntilMs) {
+  const resolutions = entries.filter((entry) => entry.hold_cursor === hold.cursor);
+  if (resolutions.some(({ outcome }) => outcome === "settled")) return "hold, accepted and paid";
+  const rejection = resolutions.find(({ outcome }) => outcome === "hold_rejected");
+  if (rejection) return `hold, rejected by the payee (${rejection.rejection_reason})`;
+  if (searchedUntilMs === undefined) return "hold, whose result can be in an omitted transfer";
+  const deadlineMs = hold.deadline_ms ?? 0;
+  return searchedUntilMs > deadlineMs
+    ? "hold, expired unpaid"
+    : `hold, open until ${formatTimestamp(deadlineMs)}`;
+}
+
+/** @param {Entry} entry @param {Entry[]} entries @param {number | undefined} searchedUntilMs */
+function formatEntryOutcome(entry, entries, searchedUntilMs) {
+  if (entry.outcome === "held") return formatHold(entry, entries, searchedUntilMs);
+  if (!entry.hold_cursor) return formatOutcome(entry.outcome);
+  const hold = `the hold in block ${Number.parseInt(entry.hold_cursor, 10)}`;
+  if (entry.outcome === "settled") return `settled, as the acceptance of ${hold}`;
+  if (entry.outcome === "hold_rejected") return `rejection of ${hold}`;
+  return `not executed (${entry.outcome.replaceAll("_", " ")}), which leaves ${hold} unchanged`;
 }
 
 /** @param {string} text @param {() => boolean} isCurrent @returns {Promise<LookupResult>} */
@@ -59,6 +98,7 @@ async function findReference(text, isCurrent) {
     entries.push(...page.entries);
     cursor = page.next_cursor;
   }
+  const searchedUntilMs = hasNextPage() ? undefined : status.finalized_timestamp_ms;
   const count = entries.length > MAX_ENTRY_COUNT ? `more than ${MAX_ENTRY_COUNT}` : entries.length;
   const pruneNotice = firstHeight
     ? ` Blocks below ${formatNumber(firstHeight)} are not stored here and were not searched.`
@@ -66,7 +106,7 @@ async function findReference(text, isCurrent) {
   return {
     summary: `Final transfers with this reference that your token may see: ${count}.${pruneNotice}`,
     records: entries.slice(0, MAX_ENTRY_COUNT).map((entry) => ({
-      Outcome: formatOutcome(entry.outcome),
+      Outcome: formatEntryOutcome(entry, entries, searchedUntilMs),
       Signer: formatSigner(entry.participant),
       Amount: formatAmount(entry.amount, network),
       Accounts: `from ${entry.payer} to ${entry.payee}`,
@@ -124,7 +164,7 @@ async function findBatchOfAnySigner(id, isCurrent) {
   const sentences = [
     `Final or pending batches with this ID that your token may see: ${found.length}.`,
     batches.some(({ status }) => status.startsWith("history_")) &&
-      "This validator lacks blocks that can contain one.",
+      "This node lacks blocks that can contain one.",
     participantCount > MAX_SIGNER_COUNT &&
       `Participants from ${MAX_SIGNER_COUNT} on were not searched; enter PARTICIPANT:BATCH_ID.`,
   ];
@@ -175,7 +215,7 @@ function describeFailure(reading, error) {
     return { summary: `Sign in with an access token to look up a ${reading}.`, records: [] };
   }
   const hasReason = error instanceof HttpError || error instanceof RangeError;
-  const reason = hasReason ? error.message : "the validator does not answer";
+  const reason = hasReason ? error.message : "the node does not answer";
   return { summary: `The lookup as a ${reading} failed: ${reason}`, records: [] };
 }
 

@@ -111,7 +111,7 @@ async function reportFailure(error) {
     const readiness = health?.readiness === "ready" ? "no_status" : health?.readiness;
     renderReadiness(readiness ?? "unreachable", [health?.reason ?? error.message, getQuorumRisk()]);
   } else {
-    renderReadiness("unreachable", ["The validator does not answer."]);
+    renderReadiness("unreachable", ["The node does not answer."]);
   }
 }
 

@@ -193,7 +193,7 @@ export function renderStatus(status) {
   const transferCount = formatNumber(status.total_transfer_count);
   const detail = `epoch ${status.epoch}, transfers in total: ${transferCount}`;
   renderTile("height", formatNumber(status.finalized_height), detail);
-  renderTile("pending", formatNumber(status.pending_transfer_count), "in this validator's mempool");
+  renderTile("pending", formatNumber(status.pending_transfer_count), "in this node's mempool");
 }
 
 /**

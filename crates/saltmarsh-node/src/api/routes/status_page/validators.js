@@ -16,6 +16,7 @@ import { createElement, formatNumber, getElement, NO_VALUE, renderTile, setText 
 
 /** In the order of the table's rows. */
 const STATES = ["disconnected", "not voting", "voting"];
+const FIRST_FOLLOWER_ID = 2 ** 31;
 const MAX_NAMED_VALIDATORS = 5;
 const MAX_LISTED_FAILURES = 5;
 
@@ -26,7 +27,7 @@ const COLUMNS = [
     format: ({ id, name }, { validator }) => (id === validator ? `${name} (this validator)` : name),
   },
   { title: "ID", format: (validator) => String(validator.id) },
-  { title: "State", format: getState },
+  { title: "State", format: formatState },
   { title: "Role", format: (validator, { leader }) => (validator.id === leader ? "leader" : "") },
   { title: "Peer address", format: (validator) => validator.peer_address },
   { title: "API URL", format: (validator) => validator.api_url },
@@ -47,6 +48,19 @@ function getState(validator) {
   return validator.is_voting ? "voting" : "not voting";
 }
 
+/**
+ * A follower has no connection to the validators' consensus, so it sees neither votes nor leaders.
+ * @param {Participation} participation
+ */
+function isFollower({ validator }) {
+  return validator >= FIRST_FOLLOWER_ID;
+}
+
+/** @param {Validator} validator @param {Participation} participation */
+function formatState(validator, participation) {
+  return isFollower(participation) ? NO_VALUE : getState(validator);
+}
+
 /** @param {Validator} validator */
 function formatVersions({ protocol_versions: versions }) {
   if (!versions) return NO_VALUE;
@@ -57,7 +71,9 @@ function formatVersions({ protocol_versions: versions }) {
  * Returns a warning if more than half of the tolerated number of validators do not vote.
  * @param {Participation} participation
  */
-export function describeQuorumRisk({ quorum, validators }) {
+export function describeQuorumRisk(participation) {
+  if (isFollower(participation)) return undefined;
+  const { quorum, validators } = participation;
   const absent = validators.filter((validator) => getState(validator) !== "voting");
   const spareCount = validators.length - absent.length - quorum;
   if (2 * absent.length <= validators.length - quorum) return undefined;
@@ -81,7 +97,7 @@ function renderRows(validators, participation) {
   while (body.rows.length > validators.length) body.deleteRow(-1);
   for (const [rowIndex, validator] of validators.entries()) {
     const row = body.rows[rowIndex] ?? body.insertRow();
-    row.dataset.state = getState(validator);
+    row.dataset.state = formatState(validator, participation);
     for (const [columnIndex, column] of COLUMNS.entries()) {
       const cell = row.cells[columnIndex] ?? row.insertCell();
       cell.dataset.title = column.title;
@@ -115,20 +131,15 @@ function renderFailedTerms(participation) {
     return `${time} UTC: ${description}`;
   });
   if (participation.finalized_height == null) sentences.push("Not available during recovery.");
-  if (sentences.length === 0) sentences.push("None since this validator started.");
+  if (sentences.length === 0) sentences.push("None since this node started.");
   const list = getElement("failures");
   if (list.textContent !== sentences.join("")) {
     list.replaceChildren(...sentences.map((sentence) => createElement("li", sentence)));
   }
 }
 
-/** @param {Participation} participation */
-export function renderValidators(participation) {
-  const { quorum, validators } = participation;
-  const groups = STATES.map((state) => validators.filter((other) => getState(other) === state));
-  renderRows(groups.flat(), participation);
-  renderLeader(participation);
-  renderFailedTerms(participation);
+/** @param {Participation} participation @param {Validator[][]} groups By state. */
+function renderVotes({ quorum, validators }, groups) {
   const legend = STATES.map((state, index) => {
     const label = createElement("span", `${groups[index].length} ${state}`);
     label.dataset.state = state;
@@ -141,9 +152,24 @@ export function renderValidators(participation) {
     `${groups[2].length} of ${validators.length}`,
     `${connectedCount} of ${validators.length} connected, ${quorum} needed`,
   );
-  const name =
-    validators.find(({ id }) => id === participation.validator)?.name ??
-    `Validator ${participation.validator}`;
+}
+
+/** @param {Participation} participation */
+export function renderValidators(participation) {
+  const { validators } = participation;
+  const groups = STATES.map((state) => validators.filter((other) => getState(other) === state));
+  renderRows(groups.flat(), participation);
+  renderLeader(participation);
+  renderFailedTerms(participation);
+  let name = "Follower";
+  if (isFollower(participation)) {
+    renderTile("voting", NO_VALUE, "a follower sees no votes");
+  } else {
+    renderVotes(participation, groups);
+    name =
+      validators.find(({ id }) => id === participation.validator)?.name ??
+      `Validator ${participation.validator}`;
+  }
   document.title = `${name} · Saltmarsh`;
   setText(getElement("validator-name"), name);
 }
