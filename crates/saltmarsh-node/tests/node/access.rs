@@ -182,6 +182,18 @@ async fn participant_sees_only_its_own_data() {
     }
 }
 
+/// The digest of a guessed issuance would reveal whether another bank has received it.
+#[tokio::test]
+async fn participant_cannot_look_up_a_proposal_of_the_authority() {
+    let cluster = start_protected_validator(|_| {}).await;
+    let (participant, operator) = (build_participant(&cluster, 0), build_operator(&cluster));
+    let query = [("proposal_digest", "0".repeat(64))];
+    let request = participant.build_get(paths::AUTHORITY, &[]).query(&query);
+    expect_error(request, ErrorCode::Forbidden).await;
+    fetch_bytes(participant.build_get(paths::AUTHORITY, &[])).await;
+    fetch_bytes(operator.build_get(paths::AUTHORITY, &[]).query(&query)).await;
+}
+
 #[tokio::test]
 async fn payee_is_not_forbidden_the_proof_of_an_unreadable_block() {
     let mut cluster = start_protected_network(configure_frequent_checkpoints).await;
@@ -604,6 +616,12 @@ async fn payment_data_needs_a_hybrid_key_exchange_unless_the_operator_opts_out()
         let token = fs::read_to_string(layout.get_operator_token_file()).unwrap();
         fetch_bytes(endpoint.build_get(paths::READINESS, &[])).await;
         fetch_bytes(endpoint.build_get(paths::METRICS, &[]).bearer_auth(&token)).await;
+        let expected_code = match is_required {
+            true => ErrorCode::Forbidden,
+            false => ErrorCode::InvalidRequest,
+        };
+        let session_request = endpoint.build_post(paths::SESSIONS).json(&0);
+        expect_error(session_request, expected_code).await;
         for request in [
             endpoint.build_get(paths::FEED, &[]),
             endpoint.build_submission(&cluster.sign_batch(&[(0, 10, 5)]), 0),

@@ -6,7 +6,9 @@ use reqwest::header::AUTHORIZATION;
 use saltmarsh_api::*;
 use saltmarsh_client as sdk;
 use saltmarsh_node::{AccessScope, AccessTokens};
-use saltmarsh_types::{AccountId, ParticipantId, ValidatorId};
+use saltmarsh_types::{
+    AccountId, Batch, BatchContent, BatchKey, Operation, ParticipantId, ValidatorId,
+};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -22,7 +24,11 @@ fn build_anonymous(cluster: &TestCluster) -> Endpoint {
 }
 
 async fn open_session(cluster: &TestCluster, index: u32) -> String {
-    let (endpoint, participant) = (build_anonymous(cluster), ParticipantId(index));
+    open_session_at(cluster, &build_anonymous(cluster), index).await
+}
+
+async fn open_session_at(cluster: &TestCluster, endpoint: &Endpoint, index: u32) -> String {
+    let participant = ParticipantId(index);
     let SessionNonceResponse { nonce } =
         fetch_json(endpoint.build_get(paths::SESSION_NONCE, &[])).await;
     let network_id = cluster.network.genesis.network_id();
@@ -101,6 +107,76 @@ async fn incomplete_and_invalid_requests_of_strangers_prevent_no_session() {
         .await;
     }
     pay_and_read(&build_bank(&cluster, sdk::ClientOptions::default())).await;
+}
+
+#[tokio::test]
+async fn session_ends_with_a_rotation_to_another_key_and_back() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let (endpoint, token) = (build_anonymous(&cluster), open_session(&cluster, 0).await);
+    let network = &cluster.network;
+    let keys = [1, 0].map(|index| network.participant_keys[index].public_key());
+    // Both rotations become final within one or two blocks.
+    for public_key in keys {
+        let key = BatchKey {
+            id: generate_batch_id(),
+            participant: ParticipantId::AUTHORITY,
+        };
+        let content = BatchContent::Operation(Box::new(Operation::RotateParticipantKey {
+            participant: ParticipantId(0),
+            public_key: public_key.clone(),
+            possession_proof: None,
+        }));
+        let network_id = network.genesis.network_id();
+        let batch = Batch::sign(network_id, key, &content, &network.authority_key).unwrap();
+        let execution = cluster.get_endpoint(0).finalize_batch(&batch).await;
+        assert!(execution.outcomes[0].is_settled());
+    }
+    let read_supply = |token: &str| endpoint.build_get(paths::SUPPLY, &[]).bearer_auth(token);
+    expect_error(read_supply(&token), ErrorCode::SessionExpired).await;
+    fetch_bytes(read_supply(&open_session(&cluster, 0).await)).await;
+}
+
+/// The thief has the signing key, and possibly the participant's token too.
+#[tokio::test]
+async fn offline_key_suspends_a_participant_whose_thief_uses_its_whole_share() {
+    for (has_stolen_token, uses_token) in [(false, false), (false, true)] {
+        let cluster = start_protected_validator(|api| {
+            (api.max_connections, api.max_concurrent_requests) = (None, 512);
+        })
+        .await;
+        let layout = &cluster.network.layout;
+        let file = files::ClientFile::read(&layout.get_participant_config_file(ParticipantId(0)));
+        let mut options = sdk::ClientOptions::from_file(&file.unwrap()).unwrap();
+        let token = options.endpoints[0].token.clone().unwrap();
+        options.endpoints[0].token.take_if(|_| !uses_token);
+        (options.session_key, options.submit_timeout) = (None, TIMEOUT / 3);
+        let (bank, offline_key) = (
+            build_bank(&cluster, options),
+            cluster.network.participant_keys[1].clone(),
+        );
+        let registration = bank.set_offline_key(bank.id(), offline_key.public_key());
+        assert!(registration.await.unwrap().outcome.is_settled());
+
+        let thief = build_endpoint(&cluster, None);
+        let token = match has_stolen_token {
+            true => token,
+            false => open_session_at(&cluster, &thief, 0).await,
+        };
+        let unsent = cluster.sign_batch(&[(0, 10, 1)]);
+        let mut long_polls = Vec::new();
+        loop {
+            let request = thief.build_batch_get(paths::BATCH, &unsent);
+            let request = request.query(&[("wait_ms", 60_000)]).bearer_auth(&token);
+            match request.send().await.unwrap() {
+                response if response.status() == 200 => long_polls.push(response),
+                response => break assert_eq!(response.status(), 503),
+            }
+        }
+        let signer = bank.id().get_offline_signer();
+        let signer = sdk::Participant::new(bank.client().clone(), signer, offline_key);
+        let suspension = signer.suspend_participant(bank.id()).await;
+        assert!(suspension.unwrap().outcome.is_settled());
+    }
 }
 
 #[tokio::test]

@@ -156,6 +156,29 @@ fn trailers_stay_within_the_memory_bound() {
     }
 }
 
+/// Each segment that the server reads has a buffer of its own.
+#[test]
+fn slow_bodies_of_session_requests_stay_within_the_memory_bound() {
+    let (network, address) = start_validator();
+    let initial_bytes = read_peak_memory_bytes(&network);
+    let head = "POST /v1/sessions HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 8000\r\n\r\n";
+    let mut sockets = Vec::from_iter((0..100).map(|_| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.set_nodelay(true).unwrap();
+        socket.write_all(head.as_bytes()).unwrap();
+        socket
+    }));
+    for _ in 0..1500 {
+        for socket in &mut sockets {
+            socket.write_all(b" ").unwrap();
+        }
+        // The server reads those bytes before it answers.
+        check_health(address);
+    }
+    let added_bytes = read_peak_memory_bytes(&network) - initial_bytes;
+    assert!(added_bytes < MAX_MEMORY_BYTES, "{added_bytes}");
+}
+
 #[test]
 fn costly_frames_of_an_authenticated_client_alternate_with_other_requests() {
     const STREAM_COUNT: usize = 5000;

@@ -15,7 +15,6 @@ use crate::access::AccessScope;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::state::authenticator::Credential;
 use crate::api::state::owner::Owner;
-use crate::config::ApiConfig;
 
 const PUBLIC_PATHS: [&str; 5] = [
     paths::LIVENESS,
@@ -35,14 +34,17 @@ const MONITORING_PATHS: [&str; 4] = [
     paths::PARTICIPATION,
 ];
 
+const KEY_EXCHANGE_MESSAGE: &str = "this route needs the TLS key exchange X25519MLKEM768, which the \
+    client must offer first, unless api.require_hybrid_key_exchange is false";
+
 /// What the server knows about a request's sender. Each request has it as an extension.
 #[derive(Clone)]
 pub struct ClientIdentity {
     pub credential: Credential,
     /// The result of authenticating `credential`.
     pub access: ApiResult<(AccessScope, Owner)>,
-    /// Whether the connection uses TLS without X25519MLKEM768.
-    pub has_classical_key_exchange: bool,
+    /// Whether the connection uses TLS without X25519MLKEM768, although the configuration requires it.
+    pub has_forbidden_key_exchange: bool,
     /// All requests of the connection share it.
     pub public_job_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -52,6 +54,9 @@ pub struct ClientIdentity {
 /// The whole transition chain is not public, because its genesis has the participants' balances.
 /// While no token is valid, a scrape learns only that.
 pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
+    if exposes_session_token(request, client) {
+        return false;
+    }
     let route = request
         .extensions()
         .get::<MatchedPath>()
@@ -69,6 +74,10 @@ pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
     }) || status_page::contains_path(request.uri().path())
 }
 
+fn exposes_session_token(request: &Request, client: &ClientIdentity) -> bool {
+    client.has_forbidden_key_exchange && request.uri().path() == paths::SESSIONS
+}
+
 pub fn read_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("Bearer").then(|| token.trim())
@@ -76,10 +85,12 @@ pub fn read_bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 /// Returns the client's access, unless it may not use the route of `request` on its connection.
 pub fn authorize_request(
-    config: &ApiConfig,
     client: ClientIdentity,
     request: &Request,
 ) -> ApiResult<(AccessScope, Owner)> {
+    if exposes_session_token(request, &client) {
+        return Err(ApiError::new(ErrorCode::Forbidden, KEY_EXCHANGE_MESSAGE));
+    }
     let (scope, owner) = client.access?;
     let message = match scope {
         _ if owner == Owner::Anonymous && !has_local_host(request) => {
@@ -98,10 +109,7 @@ pub fn authorize_request(
         AccessScope::Auditor if SUBMISSION_PATHS.contains(&request.uri().path()) => {
             "an access token with the scope auditor cannot submit batches"
         }
-        _ if client.has_classical_key_exchange && config.require_hybrid_key_exchange => {
-            "this route needs the TLS key exchange X25519MLKEM768, which the client must offer \
-             first, unless api.require_hybrid_key_exchange is false"
-        }
+        _ if client.has_forbidden_key_exchange => KEY_EXCHANGE_MESSAGE,
         _ => return Ok((scope, owner)),
     };
     Err(ApiError::new(ErrorCode::Forbidden, message))

@@ -146,6 +146,10 @@ pub(super) async fn get_authority(
     context: RequestContext,
     Query(query): Query<AuthorityQuery>,
 ) -> ApiResult<Response> {
+    if query.proposal_digest.is_some() {
+        // Whoever guesses an issuance can compute its digest.
+        context.authorize_participant(ParticipantId::AUTHORITY)?;
+    }
     let reader = context.wait_for_height(query.min_height).await?;
     let state = reader.state().authority_state();
     context.build_json_response(&AuthorityResponse {

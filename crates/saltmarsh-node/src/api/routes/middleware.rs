@@ -80,7 +80,7 @@ async fn run_handler(
         context.public_job_lock = Some(client.public_job_lock);
     } else {
         let credential = client.credential;
-        let (scope, owner) = authorize_request(&api.node.config.api, client, &request)?;
+        let (scope, owner) = authorize_request(client, &request)?;
         api.authenticator
             .check_rate(credential, 1)
             .map_err(|excess| excess.error)?;

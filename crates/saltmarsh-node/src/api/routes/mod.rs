@@ -33,6 +33,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(super) use self::access::{ClientIdentity, read_bearer_token};
+pub(super) use self::sessions::MAX_BODY_BYTES as MAX_SESSION_BODY_BYTES;
 pub(super) use self::streaming::KEEPALIVE_INTERVAL;
 use crate::api::error::ApiError;
 use crate::api::state::ApiState;

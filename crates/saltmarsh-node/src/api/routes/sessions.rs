@@ -1,12 +1,14 @@
 //! Opens API sessions. These routes reserve no shared memory, so that no stranger can exhaust it.
+//! The memory of a request's connection includes its body instead.
 
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
+use futures_util::StreamExt;
 use saltmarsh_api::{
     ErrorCode, JSON_CONTENT_TYPE, SESSION_LIFETIME_MS, SessionNonceResponse, SessionRequest,
     SessionResponse, build_session_message, normalize_base_url, parse_json, paths,
@@ -19,7 +21,7 @@ use crate::api::state::ApiState;
 use crate::clock::read_clocks;
 
 /// An ML-DSA-44 signature takes 4,840 of them.
-const MAX_BODY_BYTES: usize = 8 << 10;
+pub const MAX_BODY_BYTES: usize = 8 << 10;
 const MAX_JSON_VALUES: usize = 16;
 
 /// Returns a nonce for one session.
@@ -44,16 +46,12 @@ pub(super) async fn open_session(
     body: Body,
 ) -> ApiResult<Json<SessionResponse>> {
     let timeout = Duration::from_millis(context.node().config.api.read_timeout_ms);
-    let body = tokio::time::timeout(timeout, to_bytes(body, MAX_BODY_BYTES))
+    let body = tokio::time::timeout(timeout, copy_body(body))
         .await
         .map_err(|_| {
             let message = format!("the request body did not arrive within {timeout:?}");
             ApiError::new(ErrorCode::RequestTimeout, message)
-        })?
-        .map_err(|error| {
-            let message = format!("expected a body of at most {MAX_BODY_BYTES} bytes: {error}");
-            ApiError::new(ErrorCode::InvalidRequest, message)
-        })?;
+        })??;
     match_content_type(&headers, &[JSON_CONTENT_TYPE])?;
     let job_context = context.clone();
     let verify = move || {
@@ -67,6 +65,20 @@ pub(super) async fn open_session(
         token: context.run_task(true, verify).await?,
         lifetime_ms: SESSION_LIFETIME_MS,
     }))
+}
+
+/// A chunk of one byte can retain a whole read buffer, so none is kept.
+async fn copy_body(body: Body) -> ApiResult<Vec<u8>> {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(MAX_BODY_BYTES));
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
+        if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+            let message = format!("expected a body of at most {MAX_BODY_BYTES} bytes");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
 }
 
 /// Returns the session's token.
@@ -95,7 +107,7 @@ fn verify_request(context: &RequestContext, request: &SessionRequest) -> ApiResu
             state.height()
         ))
     })?;
-    sessions.open_session(*participant, key, issued_at, now)
+    sessions.open_session(*participant, key, state.height(), issued_at, now)
 }
 
 /// The listen address counts only without another URL. Many servers listen on the same loopback

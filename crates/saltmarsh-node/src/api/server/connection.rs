@@ -18,6 +18,7 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustls::NamedGroup;
+use saltmarsh_api::paths;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
@@ -28,7 +29,9 @@ use super::credentials::SharedAcceptor;
 use super::metered_stream::{MeteredStream, ReadCredit};
 use super::request_body::RequestBody;
 use super::response_body::{ResponseBody, SendQueue};
-use crate::api::routes::{ClientIdentity, KEEPALIVE_INTERVAL, build_router, read_bearer_token};
+use crate::api::routes::{
+    ClientIdentity, KEEPALIVE_INTERVAL, MAX_SESSION_BODY_BYTES, build_router, read_bearer_token,
+};
 use crate::api::state::ApiState;
 use crate::api::state::authenticator::Credential;
 use crate::api::state::connections::Connection;
@@ -137,7 +140,8 @@ impl ConnectionHandler {
         let stream = timeout(self.read_timeout, acceptor.accept(stream)).await??;
         let group = stream.get_ref().1.negotiated_key_exchange_group();
         let is_classical = group.is_none_or(|group| group.name() != NamedGroup::X25519MLKEM768);
-        self.serve_requests(stream, connection, credit, is_classical)
+        let is_forbidden = is_classical && self.api.node.config.api.require_hybrid_key_exchange;
+        self.serve_requests(stream, connection, credit, is_forbidden)
             .await
     }
 
@@ -146,7 +150,7 @@ impl ConnectionHandler {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         connection: &Arc<Connection>,
         credit: &Arc<ReadCredit>,
-        has_classical_key_exchange: bool,
+        has_forbidden_key_exchange: bool,
     ) -> Result<(), BoxError> {
         let mut is_closing = self.is_closing.subscribe();
         let router = TowerToHyperService::new(self.router.clone());
@@ -169,7 +173,7 @@ impl ConnectionHandler {
             request.extensions_mut().insert(ClientIdentity {
                 credential,
                 access,
-                has_classical_key_exchange,
+                has_forbidden_key_exchange,
                 public_job_lock: Arc::clone(&public_job_lock),
             });
             let is_http2 = request.version() == Version::HTTP_2;
@@ -179,8 +183,14 @@ impl ConnectionHandler {
                 credit.expect_body(request.body().size_hint().lower() as usize);
             }
             let head_bytes = measure_head(&request);
-            let memory_bytes =
-                REQUEST_MEMORY_BYTES + head_bytes + HEADER_MEMORY_BYTES * request.headers().len();
+            let body_bytes = match request.uri().path() {
+                paths::SESSIONS => MAX_SESSION_BODY_BYTES,
+                _ => 0,
+            };
+            let memory_bytes = REQUEST_MEMORY_BYTES
+                + head_bytes
+                + HEADER_MEMORY_BYTES * request.headers().len()
+                + body_bytes;
             let permit = connection.admit_request(memory_bytes).map(Arc::new);
             if let Some(permit) = permit.as_ref().filter(|_| !is_http2) {
                 credit.track_http1_request(permit);

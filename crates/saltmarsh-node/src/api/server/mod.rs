@@ -158,7 +158,7 @@ fn run_runtime(
     runtime.spawn(async move {
         waiter_api
             .batch_waiters
-            .notify_waiters(&waiter_api.node)
+            .notify_waiters(&waiter_api.node, &waiter_api.authenticator.sessions)
             .await
     });
     let admission_api = api.clone();

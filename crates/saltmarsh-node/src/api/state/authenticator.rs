@@ -41,7 +41,7 @@ pub struct Authenticator {
     has_anonymous_monitoring: bool,
     pub sessions: Sessions,
     ledger: LedgerReader,
-    /// One entry per token that was used, and one for all sessions of a participant.
+    /// One entry per token that was used, and one for all sessions of a key.
     limiters: Mutex<BTreeMap<Owner, TokenBucket>>,
     max_requests_per_s: u32,
 }
@@ -94,8 +94,7 @@ impl Authenticator {
                 let (state, signer) = (self.ledger.get_state(), session.signer);
                 self.sessions
                     .check_key(session, state.get_public_key(signer))?;
-                let owner = Owner::Participant(signer.get_feed());
-                return Ok((AccessScope::Participant(signer), owner));
+                return Ok((AccessScope::Participant(signer), Owner::Session(signer)));
             }
             Credential::ExpiredSession => {
                 let reason = "it is an hour old, or this process has not opened it";
@@ -132,7 +131,7 @@ impl Authenticator {
         let (now, rate) = (read_clocks().monotonic, self.max_requests_per_s.into());
         let owner = match credential {
             Credential::Token(digest) => Owner::Token(digest),
-            Credential::Session(session) => Owner::Participant(session.signer.get_feed()),
+            Credential::Session(session) => Owner::Session(session.signer),
             Credential::ExpiredSession | Credential::Anonymous => Owner::Anonymous,
         };
         let mut limiters = self.limiters.lock();

@@ -16,6 +16,7 @@ use saltmarsh_types::{BatchKey, ExecutedBlock, Height};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::sessions::Sessions;
 use crate::state::NodeState;
 
 /// A stall changes the readiness without any event.
@@ -74,6 +75,23 @@ struct Index {
     height: Height,
 }
 
+fn find_block_in_memory(store: &BlockStore, height: Height) -> Option<Arc<ExecutedBlock>> {
+    match (store.is_block_in_memory(height)).then(|| store.get_block(height))? {
+        Ok(Lookup::Available(block)) => Some(block),
+        _ => None,
+    }
+}
+
+/// Ends the sessions whose key a block of `heights` replaces, and returns whether any existed. For blocks
+/// that have left the memory, the comparison with the registered key remains.
+fn end_sessions(sessions: &Sessions, store: &BlockStore, heights: RangeInclusive<u64>) -> bool {
+    let blocks = (heights.rev()).map_while(|height| find_block_in_memory(store, Height(height)));
+    blocks
+        .filter(|block| sessions.end_replaced_keys(block))
+        .count()
+        > 0
+}
+
 impl Index {
     fn match_block(&mut self, block: &ExecutedBlock) {
         for (batch_index, executed) in block.list_batches().enumerate() {
@@ -98,12 +116,9 @@ impl Index {
             if self.waiters.is_empty() {
                 break;
             }
-            match store
-                .is_block_in_memory(height)
-                .then(|| store.get_block(height))
-            {
-                Some(Ok(Lookup::Available(block))) => self.match_block(&block),
-                _ => return false,
+            match find_block_in_memory(store, height) {
+                Some(block) => self.match_block(&block),
+                None => return false,
             }
         }
         true
@@ -159,13 +174,18 @@ impl BatchWaiters {
         }
     }
 
-    /// Posts the [`Events`] of all subscriptions. It never returns.
-    pub async fn notify_waiters(&self, node: &NodeState) {
+    /// Posts the [`Events`] of all subscriptions. It never returns. A rotation ends its `sessions`
+    /// before it is acknowledged.
+    pub async fn notify_waiters(&self, node: &NodeState, sessions: &Sessions) {
         let mut changes = node.snapshot.subscribe();
         let mut previous_state = (false, Readiness::Recovering);
         loop {
             if let Some(snapshot) = node.get_snapshot() {
                 let store = &node.services.block_store;
+                let heights = self.index.lock().height.0 + 1..=snapshot.height().0;
+                if end_sessions(sessions, store, heights) {
+                    self.wake_all_waiters();
+                }
                 self.index.lock().advance_to(store, &snapshot.state);
             }
             let state = (node.services.has_connected_quorum(), node.get_readiness().0);

@@ -1,8 +1,8 @@
 //! Bounded resources of the API. A request that does not fit is refused, never queued.
 //!
-//! An owner can hold three times as many units as remain free, which is three quarters of an
-//! otherwise unused resource. The last eighth is reserved for owners that hold at most 1/128, so
-//! even several owners with a backlog or leaked streams do not exclude other clients.
+//! The owners of one participant can together hold three times as many units as remain free, which is
+//! three quarters of an otherwise unused resource. The last eighth is reserved for owners that hold at
+//! most 1/128, so even several owners with a backlog or leaked streams do not exclude other clients.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ struct Usage {
     total_count: usize,
     /// One entry per authenticated owner.
     owner_counts: BTreeMap<Owner, usize>,
+    /// By [`Owner::get_group`].
+    group_counts: BTreeMap<Owner, usize>,
 }
 
 pub struct Capacity {
@@ -49,12 +51,12 @@ impl Capacity {
         Ok(permit)
     }
 
-    fn is_within_share(&self, owner_count: usize, total_count: usize) -> bool {
+    fn is_within_share(&self, owner_count: usize, group_count: usize, total_count: usize) -> bool {
         self.limit
             .checked_sub(total_count)
             .is_some_and(|free_count| {
                 owner_count <= self.limit.div_ceil(SMALL_SHARE_DIVISOR)
-                    || (owner_count <= MAX_UNITS_PER_FREE_UNIT * free_count
+                    || (group_count <= MAX_UNITS_PER_FREE_UNIT * free_count
                         && free_count >= self.limit / RESERVE_DIVISOR)
             })
     }
@@ -75,14 +77,23 @@ impl Permit {
         let capacity = &*self.capacity;
         let usage = &mut *capacity.usage.lock();
         let owner_count = usage.owner_counts.entry(self.owner).or_default();
-        if !capacity.is_within_share(*owner_count + count, usage.total_count + count) {
+        let group_count = usage
+            .group_counts
+            .entry(self.owner.get_group())
+            .or_default();
+        if !capacity.is_within_share(
+            *owner_count + count,
+            *group_count + count,
+            usage.total_count + count,
+        ) {
             let message = format!(
-                "this client has {owner_count} of the validator's {} {}, and {count} more exceed its share",
+                "this client has {group_count} of the validator's {} {}, and {count} more exceed its share",
                 capacity.limit, capacity.unit_name
             );
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         *owner_count += count;
+        *group_count += count;
         usage.total_count += count;
         self.count += count;
         Ok(())
@@ -99,6 +110,10 @@ impl Permit {
             let mut usage = self.capacity.usage.lock();
             usage.total_count -= excess_count;
             *usage.owner_counts.entry(self.owner).or_default() -= excess_count;
+            *usage
+                .group_counts
+                .entry(self.owner.get_group())
+                .or_default() -= excess_count;
             self.count = max_count;
         }
     }
@@ -116,16 +131,29 @@ mod tests {
 
     use super::*;
 
+    fn exhaust_share(capacity: &Arc<Capacity>, owner: Owner) -> Permit {
+        let mut permit = capacity.reserve_units(owner, 0).unwrap();
+        while permit.add_units(1).is_ok() {}
+        permit
+    }
+
+    #[test]
+    fn credentials_of_one_participant_have_one_large_share_and_separate_small_ones() {
+        let (capacity, id) = (Capacity::new("units", 1024), ParticipantId(3));
+        let owners = [
+            Owner::Session(id),
+            Owner::Participant(id),
+            Owner::Session(id.get_offline_signer()),
+            Owner::Session(ParticipantId(4)),
+        ];
+        let permits = owners.map(|owner| exhaust_share(&capacity, owner));
+        assert_eq!(permits.each_ref().map(Permit::get_count), [768, 8, 8, 112]);
+    }
+
     #[test]
     fn owners_with_a_backlog_leave_units_for_others() {
         let capacity = Capacity::new("units", 1024);
-        let reserve_all = |participant| {
-            let mut permit = capacity
-                .reserve_units(Owner::Participant(ParticipantId(participant)), 0)
-                .unwrap();
-            while permit.add_units(1).is_ok() {}
-            permit
-        };
+        let reserve_all = |id| exhaust_share(&capacity, Owner::Participant(ParticipantId(id)));
         let permits: Vec<_> = (0..18).map(reserve_all).collect();
         let counts: Vec<_> = permits.iter().map(|permit| permit.count).collect();
         assert_eq!(counts[..2], [768, 128]);

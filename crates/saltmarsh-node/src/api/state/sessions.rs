@@ -10,7 +10,7 @@ use aws_lc_rs::{constant_time, hmac};
 use parking_lot::RwLock;
 use saltmarsh_api::{ErrorCode, SESSION_LIFETIME_MS, SESSION_NONCE_LIFETIME_MS};
 use saltmarsh_crypto::{Digest, PublicKey, generate_seed};
-use saltmarsh_types::ParticipantId;
+use saltmarsh_types::{ExecutedBlock, Height, Operation, ParticipantId};
 
 use crate::api::error::{ApiError, ApiResult};
 
@@ -51,6 +51,8 @@ pub fn is_session_token(token: &str) -> bool {
 struct SignerRecord {
     /// The key of the signer's valid sessions, and the time at which the first was opened.
     key: Option<(PublicKey, Duration)>,
+    /// The height at which the first was opened.
+    key_height: Height,
     /// The times of the latest nonces that the signer has used.
     used_nonces: BTreeSet<Duration>,
 }
@@ -101,11 +103,12 @@ impl Sessions {
             })
     }
 
-    /// Returns a token for `signer`, whose registered `key` has signed the nonce of `issued_at`.
+    /// Returns a token for `signer`, whose registered `key` at `height` has signed the nonce of `issued_at`.
     pub fn open_session(
         &self,
         signer: ParticipantId,
         key: &PublicKey,
+        height: Height,
         issued_at: Duration,
         now: Duration,
     ) -> ApiResult<String> {
@@ -121,6 +124,9 @@ impl Sessions {
             return Err(ApiError::new(ErrorCode::SessionExpired, message));
         }
         record.key.take_if(|(previous, _)| previous != key);
+        if record.key.is_none() {
+            record.key_height = height;
+        }
         let (_, first_opened_at) = record.key.get_or_insert_with(|| (key.clone(), now));
         let signer = signer.0.to_be_bytes();
         let token = [
@@ -153,6 +159,29 @@ impl Sessions {
             }
             _ => Err(build_expiry_error("its key is no longer registered")),
         }
+    }
+
+    /// Ends the earlier sessions of the keys that `block` replaces, even if a later block restores them.
+    /// Returns whether any existed.
+    pub fn end_replaced_keys(&self, block: &ExecutedBlock) -> bool {
+        let mut has_removed = false;
+        for executed in block.list_batches() {
+            let signer = match executed.batch.operation() {
+                Some(Operation::RotateParticipantKey { participant, .. }) => *participant,
+                Some(Operation::SetOfflineKey { participant, .. }) => {
+                    participant.get_offline_signer()
+                }
+                Some(Operation::SetAuthority(_)) => ParticipantId::AUTHORITY,
+                _ => continue,
+            };
+            if executed.outcomes[0].is_settled()
+                && let Some(record) = self.signers.write().get_mut(&signer)
+                && record.key_height < block.header.height
+            {
+                has_removed |= record.key.take().is_some();
+            }
+        }
+        has_removed
     }
 
     /// Ends the sessions of keys that `get_registered_key` does not return, and returns whether any existed.
@@ -192,7 +221,7 @@ mod tests {
         assert!(sessions.check_nonce(&nonce, end).is_err());
         assert!(restarted.check_nonce(&nonce, NOW).is_err());
 
-        let token = sessions.open_session(SIGNER, &create_key(0), NOW, NOW);
+        let token = sessions.open_session(SIGNER, &create_key(0), Height(1), NOW, NOW);
         let (token, end) = (token.unwrap(), NOW + SESSION_LIFETIME);
         let session = sessions.parse_token(&token).unwrap();
         assert_eq!(session.signer, SIGNER);
@@ -204,7 +233,7 @@ mod tests {
     #[test]
     fn no_changed_or_truncated_token_and_no_nonce_is_a_token() {
         let sessions = Sessions::new();
-        let token = sessions.open_session(SIGNER, &create_key(0), NOW, NOW);
+        let token = sessions.open_session(SIGNER, &create_key(0), Height(1), NOW, NOW);
         let token = token.unwrap();
         for index in 0..token.len() {
             assert_eq!(sessions.parse_token(&token[..index]), None);
@@ -221,7 +250,8 @@ mod tests {
     #[test]
     fn no_nonce_is_accepted_twice_although_the_record_is_bounded() {
         let (sessions, key) = (Sessions::new(), create_key(0));
-        let open = |signer, index| sessions.open_session(signer, &key, TICK * index, NOW);
+        let open =
+            |signer, index| sessions.open_session(signer, &key, Height(1), TICK * index, NOW);
         for index in 0..1000 {
             // Each pair arrives in reverse order.
             open(SIGNER, index ^ 1).unwrap();
@@ -238,7 +268,9 @@ mod tests {
     fn session_of_a_rotated_key_stays_ended() {
         let (sessions, keys) = (Sessions::new(), [0, 1].map(create_key));
         let open = |key, time| {
-            let token = sessions.open_session(SIGNER, key, time, time).unwrap();
+            let token = sessions
+                .open_session(SIGNER, key, Height(1), time, time)
+                .unwrap();
             sessions.parse_token(&token).unwrap()
         };
         let first = open(&keys[0], NOW);
