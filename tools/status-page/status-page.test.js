@@ -453,7 +453,7 @@ test("reports a quorum at risk, a stall, an outage and the recovery", async () =
   await waitForText("section:has(#latency).stale .age", "From before the stall");
   await waitForText("section:not(.stale) #throughput", /^0$/);
   await killValidators(0);
-  await waitForText("#notice", /^The validator does not answer.$/);
+  await waitForText("#notice", /^The node does not answer.$/);
   startValidators(0);
   await waitForText("#readiness", "recovering");
   await waitForText("section:has(#height) .age", "Last updated");
