@@ -56,6 +56,8 @@ pub const CERTIFICATE_SESSION_HEADER: &str = "saltmarsh-certificate-session";
 pub const READINESS_HEADER: &str = "saltmarsh-readiness";
 /// A header of every response of a follower. Such a response must not count as a validator's.
 pub const FOLLOWER_HEADER: &str = "saltmarsh-follower";
+/// The response header that names the server's chain: the digest of its latest restart record, or zeros.
+pub const INCARNATION_HEADER: &str = "saltmarsh-incarnation";
 /// The content type of canonical binary encodings.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 pub const JSON_CONTENT_TYPE: &str = "application/json";

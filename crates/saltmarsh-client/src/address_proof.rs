@@ -157,7 +157,7 @@ impl Client {
         sources.retain(|endpoint| endpoint.has_verified_connection());
         sources.shuffle(&mut create_generator());
         let attempts = sources.iter().take(REFRESH_SOURCE_COUNT);
-        let attempts = attempts.map(|endpoint| self.verify_latest_block(endpoint, false));
+        let attempts = attempts.map(|endpoint| self.verify_latest_block(endpoint));
         let refresh = FuturesUnordered::from_iter(attempts).any(async |_| self.has_recent_block());
         let timeout = REFRESH_TIMEOUT + dispatch.get_local_delay().min(PROBE_TIMEOUT);
         tokio::time::timeout(timeout, refresh).await == Ok(true)

@@ -23,7 +23,6 @@ impl Client {
         let selector = block.into();
         if matches!(selector, BlockSelector::Latest) && self.should_prove_blocks() {
             self.poll_validators().await;
-            self.remove_reversed_tip().await;
             self.raise_min_height(self.shared.finality.get_latest_block().0);
         }
         let min_height = self.get_read_height();

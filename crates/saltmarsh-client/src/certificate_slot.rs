@@ -31,10 +31,6 @@ impl CertificateSlot {
         self.finalization.initialized()
     }
 
-    pub fn get_finalization(&self) -> Option<&VerifiedFinalization> {
-        self.finalization.get().map(Arc::as_ref)
-    }
-
     /// Stores `finalization` unless the slot is filled.
     pub fn set_finalization(&self, finalization: Arc<VerifiedFinalization>) {
         let _ = self.finalization.set(finalization);

@@ -110,6 +110,7 @@ impl Client {
 
     /// Reads the chain's time if the estimate may lag by more than `max_lag`.
     async fn refresh_time(&self, max_lag: Duration) -> Result<(), ClientError> {
+        self.check_chain()?;
         let chain_time = &self.shared.chain_time;
         if chain_time.get_lag() <= max_lag {
             return Ok(());

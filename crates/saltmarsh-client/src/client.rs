@@ -1,6 +1,5 @@
 //! The client handle and the state that its requests share.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +16,7 @@ use crate::dispatch::Dispatch;
 use crate::expiry_ranges::ExpiryRanges;
 use crate::finality_cache::Finality;
 use crate::owner_directory::{OwnerDirectory, RecentOwners};
+use crate::restarts::RestartChecks;
 use crate::task::BackgroundTask;
 use crate::time_estimate::ChainTime;
 use crate::{ClientOptions, ConfigError, Signer, read_genesis};
@@ -25,7 +25,8 @@ use crate::{ClientOptions, ConfigError, Signer, read_genesis};
 const READ_HEDGE_LIMIT: RateLimit = RateLimit::new(20, 200);
 
 /// A connection to a network. Clones share connections, validator health and verified
-/// certificates, so a process needs one client.
+/// certificates, so a process needs one client. Once a restart with data loss has reversed a block that it
+/// has seen, every call fails with [`ClientError::ChainReplaced`](crate::ClientError::ChainReplaced).
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<SharedState>,
@@ -44,19 +45,13 @@ pub(crate) struct SharedState {
     pub move_searched_at: tokio::sync::Mutex<Option<Instant>>,
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
-    /// When [`Client::update_restart_history`] last received the records, also by
-    /// [`Client::get_newest_time_ms`]. It is held meanwhile.
-    pub restarts_checked_at: tokio::sync::Mutex<Option<(Instant, u64)>>,
-    /// When [`Client::probe_restart_history`] last ended. It is held meanwhile.
-    pub restarts_probed_at: tokio::sync::Mutex<Option<Instant>>,
-    /// By record number, the lowest `timestamp_ms` of a certificate that descends from the restart block.
-    /// The blocks that the record reverses have lower ones.
-    pub restart_links: Mutex<BTreeMap<u64, u64>>,
+    pub restart_checks: RestartChecks,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
     pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     pub owners: RwLock<OwnerDirectory>,
+    pub genesis_account_count: u32,
     /// Held while `owners` is being extended.
     pub recent_owners: tokio::sync::Mutex<Option<RecentOwners>>,
     /// The highest height of any result returned so far.
@@ -66,6 +61,7 @@ pub(crate) struct SharedState {
 impl Client {
     /// Returns a client that trusts `genesis`. It connects to validators on demand.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ConfigError> {
+        let owners = OwnerDirectory::from_genesis(&genesis);
         let shared = SharedState {
             dispatch: Dispatch::new(&genesis, &options)?,
             finality: Finality::new(genesis.clone()),
@@ -73,12 +69,11 @@ impl Client {
             url_updater: BackgroundTask::default(),
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
-            restarts_checked_at: Default::default(),
-            restarts_probed_at: Default::default(),
-            restart_links: Default::default(),
+            restart_checks: RestartChecks::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),
-            owners: OwnerDirectory::from_genesis(&genesis).into(),
+            genesis_account_count: owners.count_accounts(),
+            owners: owners.into(),
             recent_owners: Default::default(),
             genesis,
             options,
@@ -88,6 +83,8 @@ impl Client {
         let shared = Arc::new(shared);
         let verifier = &shared.dispatch.pool.verifier;
         verifier.get_or_init(|| Arc::<SharedState>::downgrade(&shared));
+        let chain_guard = &shared.dispatch.pool.chain_guard;
+        chain_guard.get_or_init(|| Arc::<SharedState>::downgrade(&shared));
         shared
             .dispatch
             .client
@@ -106,7 +103,8 @@ impl Client {
     /// scope, so that is a separate client if this one belongs to another signer.
     pub(crate) fn with_session_key(self, signer: ParticipantId, key: Arc<dyn Signer>) -> Self {
         let keys = self.shared.dispatch.pool.session_keys.as_ref();
-        if keys.is_none_or(|keys| keys.add_key(signer, key.clone())) {
+        if keys.is_none_or(|keys| keys.add_key(signer, key.clone())) || self.check_chain().is_err()
+        {
             return self;
         }
         let options = ClientOptions {
@@ -118,6 +116,13 @@ impl Client {
             return self;
         };
         client.raise_min_height(self.min_height());
+        // It inherits the blocks that this client has seen, so it fails if those are reversed.
+        let (binding, inherited) = (
+            &self.shared.finality.binding,
+            &client.shared.finality.binding,
+        );
+        inherited.add_history(&binding.get_history());
+        _ = binding.get_tip().map(|tip| inherited.add_block(&tip, None));
         client.pinned_validator = self.pinned_validator;
         client.with_session_key(signer, key)
     }

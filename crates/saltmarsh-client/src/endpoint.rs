@@ -1,5 +1,6 @@
 //! One validator's API: its connections, single requests and health checks.
 
+mod chain_guard;
 mod lane_connections;
 mod response_head;
 mod session;
@@ -17,11 +18,12 @@ use hyper_util::client::legacy::connect::capture_connection;
 use parking_lot::Mutex;
 use saltmarsh_api::{
     CERTIFICATE_SESSION_HEADER, ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, FOLLOWER_HEADER,
-    HealthResponse, MIN_HEIGHT_WAIT_MS, READINESS_HEADER, Readiness, paths,
+    HealthResponse, INCARNATION_HEADER, MIN_HEIGHT_WAIT_MS, READINESS_HEADER, Readiness, paths,
 };
 use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
+pub(crate) use self::chain_guard::{ChainGuard, IncarnationCheck, SharedChainGuard, StatedChain};
 use self::lane_connections::{ConnectionLease, LaneConnections};
 pub(crate) use self::response_head::ResponseHead;
 use self::session::SessionSlot;
@@ -64,6 +66,11 @@ pub(crate) struct Endpoint {
     sessions: Option<SessionSlot>,
     /// Present if the server must prove its address on each connection that gets a token.
     verifier: Option<SharedVerifier>,
+    chain_guard: SharedChainGuard,
+    /// Held while an old certificate of this server is checked, so that its other responses share the result.
+    pub chain_check_lock: tokio::sync::Mutex<()>,
+    /// Held during a verification of its restart records.
+    pub incarnation_check: Arc<tokio::sync::Mutex<Option<IncarnationCheck>>>,
     /// Why the latest connection did not get the token.
     proof_error: Mutex<Option<ClientError>>,
     settings: Arc<ConnectionSettings>,
@@ -119,6 +126,9 @@ impl Endpoint {
             token_file: None,
             sessions: None,
             verifier: None,
+            chain_guard: SharedChainGuard::default(),
+            chain_check_lock: Default::default(),
+            incarnation_check: Arc::default(),
             proof_error: Mutex::default(),
             settings,
             observer,
@@ -149,6 +159,13 @@ impl Endpoint {
 
     pub fn with_verifier(self, verifier: Option<SharedVerifier>) -> Self {
         Self { verifier, ..self }
+    }
+
+    pub fn with_chain_guard(self, chain_guard: SharedChainGuard) -> Self {
+        Self {
+            chain_guard,
+            ..self
+        }
     }
 
     pub fn into_untrusted(self) -> Self {
@@ -274,6 +291,8 @@ impl Endpoint {
         mut observation: RequestObservation<'a>,
     ) -> Result<ResponseHead<'a>, ClientError> {
         let validator = self.validator;
+        let get_chain_guard = || self.chain_guard.get()?.upgrade();
+        get_chain_guard().map_or(Ok(()), |guard| guard.check_chain())?;
         let result = self.exchange_head(request, build_body, authorization).await;
         let (response, round_trip, lease) = result.inspect_err(|error| {
             if let ClientError::Transport { cause, .. } = error {
@@ -285,15 +304,30 @@ impl Endpoint {
                 "it is a follower, which must not count as a validator; list it as [[follower]]";
             return Err(self.build_connect_error(reason.to_owned()));
         }
-        let height_header = response.headers().get(FINALIZED_HEIGHT_HEADER);
+        let get_header = |name| response.headers().get(name)?.to_str().ok();
+        let finalized_height = get_header(FINALIZED_HEIGHT_HEADER)
+            .and_then(|value| value.parse().ok())
+            .unwrap_or_default();
+        // A proxy's own response has no such header, nor has that of release 0.5.0.
+        let incarnation = get_header(INCARNATION_HEADER).and_then(|value| value.parse().ok());
+        let check = incarnation.and_then(|incarnation| {
+            get_chain_guard()?.check_response(StatedChain {
+                validator,
+                route: request.route,
+                incarnation,
+                finalized_height,
+                is_server_error: response.status().is_server_error(),
+            })
+        });
+        if let Some(check) = check {
+            check.await?;
+        }
         Ok(ResponseHead {
             validator,
             status: response.status(),
             is_ready: !response.headers().contains_key(READINESS_HEADER),
             round_trip,
-            finalized_height: height_header
-                .and_then(|value| value.to_str().ok()?.parse().ok())
-                .unwrap_or_default(),
+            finalized_height,
             body: response.into_body(),
             request,
             observation,

@@ -242,9 +242,7 @@ impl Client {
             if let Some(delay) = delay {
                 tokio::time::sleep(delay).await;
             }
-            // The verification of restart records uses the other mode, and must not wait for them.
-            let result = self.verify_latest_block(&endpoint, mode == PollMode::Strict);
-            (result.await, endpoint, delay)
+            (self.verify_latest_block(&endpoint).await, endpoint, delay)
         };
         loop {
             let has_grace_elapsed = Instant::now() >= grace_deadline;
@@ -296,6 +294,9 @@ impl Client {
                 }
                 Err(error) => error,
             };
+            if mode == PollMode::Strict {
+                self.check_chain()?;
+            }
             poll.failed.insert(endpoint.validator);
             if error.is_definitive() {
                 poll.refused.insert(endpoint.validator);
@@ -313,16 +314,12 @@ impl Client {
     pub(crate) async fn verify_latest_block(
         &self,
         endpoint: &Endpoint,
-        raises_min_height: bool,
     ) -> Result<Height, ClientError> {
         let request = Request::new(paths::NETWORK, &[], ());
         let response = endpoint.send_request(&request).await?;
         let height = response.parse_json::<NetworkResponse>()?.finalized_height;
         if height > Height(0) {
-            let header = match raises_min_height {
-                true => self.verify_current_height(height, &response).await?,
-                false => self.verify_height(height, &response).await?,
-            };
+            let header = self.verify_height(height, &response).await?;
             self.enter_next_epoch(&header, &response).await?;
         }
         Ok(height)

@@ -109,6 +109,15 @@ pub enum ClientError {
         "the followers have no recent block: the time of block {height} is {age_ms} ms from this machine's clock, so its chain may be outdated or reversed"
     )]
     StaleFollowers { height: Height, age_ms: u64 },
+    /// Occurs as the `last_error` of a timeout, and is no fault of the block's sender.
+    #[error(
+        "block {height} is {age_ms} ms behind this machine's clock, and nothing excludes that a restart has reversed it ({cause}); check the clock, list more validators, or to trust one validator, pass --validator or set confirmation_count = 1"
+    )]
+    UnconfirmedChain {
+        height: Height,
+        age_ms: u64,
+        cause: Box<ClientError>,
+    },
     #[error("account {0} does not exist")]
     UnknownAccount(AccountId),
     #[error("account {account} belongs to participant {} ({:?}), not to {expected:?}", owner.participant, owner.name)]

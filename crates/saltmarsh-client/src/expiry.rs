@@ -62,11 +62,6 @@ impl Client {
             _ => return Ok(false),
         }
         let mut cache = self.shared.expiry_ranges.lock().await;
-        let finality = &self.shared.finality;
-        let restart_count = finality.get_restart_history().records().len();
-        if std::mem::replace(&mut cache.restart_count, restart_count) != restart_count {
-            cache.ranges.clear();
-        }
         if let Some(result) = cache.ranges.iter().find_map(judge_range) {
             return result;
         }
@@ -75,7 +70,7 @@ impl Client {
         if !is_required && cache.unprovable_ms.as_ref().is_some_and(overlaps) {
             return Ok(false);
         }
-        let (_, latest_ms) = finality.get_latest_block();
+        let (_, latest_ms) = self.shared.finality.get_latest_block();
         let download = self.find_range(
             RangeSubject::Feed(key.participant.get_feed()),
             RangeStart::TimeMs(first_ms.saturating_sub(MARGIN_MS).max(min_start_ms)),

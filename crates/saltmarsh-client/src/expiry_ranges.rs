@@ -9,8 +9,6 @@ use saltmarsh_types::VerifiedRange;
 pub(crate) struct ExpiryRanges {
     /// The latest comes first.
     pub ranges: VecDeque<VerifiedRange>,
-    /// The number of restart records when `ranges` were verified. A later restart can reverse them.
-    pub restart_count: usize,
     /// The validity of the latest batch without a proof. Batches that overlap it cause no download.
     pub unprovable_ms: Option<RangeInclusive<u64>>,
 }

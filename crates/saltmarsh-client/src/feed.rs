@@ -1,7 +1,6 @@
 //! The feed of finalized transfers. It resumes on any validator, and yields each entry once, in
 //! ledger order.
 
-mod continuity;
 mod page_stream;
 mod proven;
 mod restarts;
@@ -21,7 +20,6 @@ use saltmarsh_types::{
     VerifiedReceipt,
 };
 
-use self::continuity::Continuity;
 use self::proven::ProvenSources;
 use crate::confirmation::{Confirmation, Demand};
 use crate::hedge::ReadPolicy;
@@ -61,9 +59,9 @@ pub struct FeedOptions {
 
 /// Cancelling a call, or an error, loses no entry: the next call continues at [`Self::cursor`].
 ///
-/// After a restart with data loss has reversed a block that the feed has seen, every further page
-/// fails with [`ClientError::StaleCursor`], which says where to resume, or [`ClientError::ChainReplaced`].
-/// So does a new feed at a cursor that was saved after such a block.
+/// After a restart with data loss has reversed a block that its client has seen, every call fails with
+/// [`ClientError::StaleCursor`], which says where a new client resumes, or [`ClientError::ChainReplaced`].
+/// A new feed at a cursor that was saved after such a block fails with the former.
 pub struct Feed {
     client: Client,
     options: FeedOptions,
@@ -83,7 +81,6 @@ pub struct Feed {
     /// The validators to whose first retained block the cursor has been moved.
     retention_sources: BTreeSet<ValidatorId>,
     sources: ProvenSources,
-    continuity: Continuity,
 }
 
 impl Client {
@@ -106,16 +103,14 @@ impl Client {
             short_page_source: None,
             retention_sources: BTreeSet::new(),
             sources: ProvenSources::new(),
-            continuity: Continuity::default(),
         }
     }
 
-    /// Like [`Self::open_feed`], without the requests for the restart records. The caller must not save
-    /// the cursor, or must detect reversed blocks itself.
+    /// Like [`Self::open_feed`], without the requests for the restart records. The cursor must be
+    /// of this client's chain, and the caller must not save it.
     pub(crate) fn open_internal_feed(&self, options: FeedOptions) -> Feed {
         Feed {
-            // Without certificates, only the records reveal a restart.
-            is_resumable: !self.shared.options.verify_proofs,
+            is_resumable: false,
             ..self.open_feed(options)
         }
     }
@@ -148,6 +143,7 @@ impl Feed {
     /// returns [`ClientError::Timeout`].
     pub async fn next_entry(&mut self) -> Result<FeedEntry, ClientError> {
         loop {
+            self.check_chain()?;
             if let Some(entry) = self.buffer.pop_front() {
                 return Ok(entry);
             }
@@ -161,6 +157,7 @@ impl Feed {
     /// Returns the next entries, possibly none. With `should_wait`, an exhausted feed waits for at
     /// most 2 s.
     pub async fn next_page(&mut self, should_wait: bool) -> Result<Vec<FeedEntry>, ClientError> {
+        self.check_chain()?;
         if self.buffer.is_empty() {
             self.fill_buffer(should_wait).await?;
         }
@@ -203,21 +200,14 @@ impl Feed {
 
     async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {
         self.check_cursor().await?;
-        let restarts = self.restarts.clone();
         let page = match self.find_proven_feed() {
             Some(participant) => self.read_proven_entries(participant, should_wait).await,
             None => self.read_merged_entries(should_wait).await,
         };
-        match self.check_cursor().await {
-            Err(error @ ClientError::StaleCursor(_)) => return Err(error),
-            Err(error) => return page.and(Err(error)),
-            Ok(()) => {}
-        }
+        // The page can have revealed a restart below a cursor that the client has not reached.
+        self.check_cursor().await?;
         let (entries, next_position) = page?;
-        // A page that was accepted before a record became known can be of either chain.
-        if self.restarts == restarts {
-            (self.buffer, self.next_position) = (entries.into(), next_position);
-        }
+        (self.buffer, self.next_position) = (entries.into(), next_position);
         Ok(())
     }
 
@@ -228,7 +218,7 @@ impl Feed {
     ) -> Result<(Vec<FeedEntry>, Cursor), ClientError> {
         let (client, options, cursor) = (&self.client, &self.options, self.next_position);
         let participant_filter = self.participant_filter.as_ref();
-        let known_restarts = || client.shared.finality.get_restart_history();
+        let known_restarts = || client.shared.finality.binding.get_history();
         let restarts = &self.restarts.clone().unwrap_or_else(known_restarts);
         let query = FeedQuery {
             cursor: Some(FeedCursor::new(cursor, restarts)),
@@ -296,7 +286,7 @@ impl Feed {
             Demand::for_honest_majority(pages.len(), sufficient.count(), required_count)
         };
         let read = client.collect_on_demand(&request, policy, check_response, get_demand);
-        let (mut pages, required_count) = self.continuity.check_read(client, read.await).await?;
+        let (mut pages, required_count) = read.await?;
         pages.sort_by_key(|(_, page)| Reverse(page.next_cursor.position));
         let (source, next_cursor) = pages
             .get(required_count - 1)

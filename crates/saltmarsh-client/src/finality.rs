@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use saltmarsh_api::{BlockSelector, ReadQuery, paths};
 use saltmarsh_types::{
-    Decode, Epoch, Finalization, Header, Height, Transition, TransitionChain, ValidatorId,
-    VerifiedFinalization,
+    Decode, Epoch, Finalization, Header, Height, RestartHistory, Transition, TransitionChain,
+    ValidatorId, VerifiedFinalization,
 };
 
+use crate::binding::is_reversed;
 use crate::certificate_slot::CertificateSlot;
+use crate::endpoint::Endpoint;
 use crate::hedge::ReadPolicy;
+use crate::reversal::Purpose;
 use crate::{Client, ClientError, Request, Response};
 
 /// Holds a finalization of 1,000 ML-DSA-44 validators.
@@ -21,6 +24,14 @@ pub(crate) const MAX_TRANSITION_BYTES: usize = 8 << 20;
 
 pub(crate) fn build_transition_request(epoch: Epoch) -> Request {
     Request::new(paths::TRANSITION, &[&epoch], ()).with_bulk_lane(MAX_TRANSITION_BYTES)
+}
+
+/// It uses the interactive lane, as an attachment does. A late client must not open another connection.
+pub(crate) fn build_finalization_request(block: BlockSelector, query: ReadQuery) -> Request {
+    Request {
+        max_response_bytes: MAX_FINALIZATION_BYTES,
+        ..Request::new(paths::FINALIZATION, &[&block], query)
+    }
 }
 
 impl Client {
@@ -37,7 +48,7 @@ impl Client {
                 .with_bulk_lane(MAX_FINALIZATION_BYTES);
             self.execute_read(&request, ReadPolicy::default(), |response| async move {
                 let finalization = self
-                    .verify_encoding(response.body.clone(), height, &response)
+                    .accept_encoding(response.body.clone(), height, &response)
                     .await?;
                 self.enter_next_epoch(finalization.header(), &response)
                     .await
@@ -61,7 +72,7 @@ impl Client {
             .ok_or(ClientError::UnknownValidator(validator))?;
         let response = endpoint.send_request(&request).await?;
         let verified = self
-            .verify_encoding(response.body.clone(), Height(0), &response)
+            .accept_encoding(response.body.clone(), Height(0), &response)
             .await?;
         self.raise_min_height(verified.header().height);
         Ok(())
@@ -80,14 +91,16 @@ impl Client {
         Ok(())
     }
 
-    /// Verifies that a block at or above `height` is certified, as `response` claims, and returns its
-    /// header. A restart can have reversed that block, so it proves no result.
+    /// Verifies that the current chain has a block at or above `height`, as `response` claims, and
+    /// returns its header.
     pub(crate) async fn verify_height(
         &self,
         height: Height,
         response: &Response,
     ) -> Result<Header, ClientError> {
         let certified = self.load_covering_finalization(height, response).await?;
+        self.accept_finalization(&certified, Purpose::Height, response)
+            .await?;
         Ok(certified.header().clone())
     }
 
@@ -98,7 +111,9 @@ impl Client {
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
         let certified = self.load_covering_finalization(height, response).await?;
-        self.accept_finalization(certified, response).await
+        self.accept_finalization(&certified, Purpose::Proof, response)
+            .await?;
+        Ok(certified)
     }
 
     async fn load_covering_finalization(
@@ -122,7 +137,9 @@ impl Client {
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
         let certified = self.load_finalization(height, response).await?;
-        self.accept_finalization(certified, response).await
+        self.accept_finalization(&certified, Purpose::Proof, response)
+            .await?;
+        Ok(certified)
     }
 
     async fn load_finalization(
@@ -130,6 +147,10 @@ impl Client {
         height: Height,
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
+        if self.pinned_validator.is_some() {
+            // The slots are shared, and a pinned client can rely on a block that is not accepted.
+            return Box::pin(self.download_finalization(height, response)).await;
+        }
         let slot = self.add_attached_finalization(height, response).await?;
         // The future is boxed, because it is large and most requests never create it.
         let download = async {
@@ -153,7 +174,7 @@ impl Client {
         let attachment = response.attachment.clone();
         if let Some(encoding) = attachment.filter(|bytes| !bytes.is_empty() && !slot.is_filled()) {
             slot.set_finalization(
-                Box::pin(self.verify_encoding(encoding, height, response)).await?,
+                Box::pin(self.accept_encoding(encoding, height, response)).await?,
             );
         }
         Ok(slot)
@@ -173,24 +194,23 @@ impl Client {
         self.shared.options.verify_proofs.then_some(session_id)
     }
 
+    pub(crate) fn find_source_endpoint(
+        &self,
+        response: &Response,
+    ) -> Result<Arc<Endpoint>, ClientError> {
+        let endpoint = self.shared.dispatch.pool.find_endpoint(response.validator);
+        endpoint.ok_or(ClientError::UnknownValidator(response.validator))
+    }
+
     async fn download_finalization(
         &self,
         height: Height,
         claim: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
-        // It uses the connection of the claim, as an attachment does. A late client must not open another.
-        let request = Request {
-            max_response_bytes: MAX_FINALIZATION_BYTES,
-            ..Request::new(paths::FINALIZATION, &[&height], ())
-        };
-        let endpoint = self
-            .shared
-            .dispatch
-            .pool
-            .find_endpoint(claim.validator)
-            .ok_or(ClientError::UnknownValidator(claim.validator))?;
+        let request = build_finalization_request(height.into(), ReadQuery::default());
+        let endpoint = self.find_source_endpoint(claim)?;
         match endpoint.send_request(&request).await {
-            Ok(response) => self.verify_encoding(response.body, height, claim).await,
+            Ok(response) => self.accept_encoding(response.body, height, claim).await,
             Err(error) if error.code().is_some_and(|code| !code.is_retryable()) => Err(claim
                 .build_error(format!(
                     "no finalization confirms height {height} ({error})"
@@ -199,8 +219,21 @@ impl Client {
         }
     }
 
+    /// Like [`Self::verify_encoding`], and adds the block to the client's chain.
+    async fn accept_encoding(
+        &self,
+        encoding: bytes::Bytes,
+        min_height: Height,
+        response: &Response,
+    ) -> Result<Arc<VerifiedFinalization>, ClientError> {
+        let certified = self.verify_encoding(encoding, min_height, response).await?;
+        self.accept_finalization(&certified, Purpose::Height, response)
+            .await?;
+        Ok(certified)
+    }
+
     /// Verifies an encoded finalization at or above `min_height` from the validator of `response`.
-    async fn verify_encoding(
+    pub(crate) async fn verify_encoding(
         &self,
         encoding: bytes::Bytes,
         min_height: Height,
@@ -224,11 +257,13 @@ impl Client {
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
         let certified = self.verify_certificate(finalization, response).await?;
-        self.accept_finalization(certified, response).await
+        self.accept_finalization(&certified, Purpose::Proof, response)
+            .await?;
+        Ok(certified)
     }
 
-    /// Verifies the signatures of `finalization`. It proves a result only after [`Self::accept_finalization`].
-    pub(crate) async fn verify_certificate(
+    /// Verifies the signatures of `finalization`. It counts only after [`Self::accept_finalization`].
+    async fn verify_certificate(
         &self,
         finalization: &Finalization,
         response: &Response,
@@ -236,15 +271,8 @@ impl Client {
         self.check_known_restarts(&finalization.header, response)?;
         self.follow_transitions(finalization.header.epoch, response)
             .await?;
-        let verified = self
-            .shared
-            .finality
-            .verify_finalization(finalization)
-            .map_err(|error| response.build_error(error))?;
-        self.shared
-            .chain_time
-            .record_timestamp(verified.header().timestamp_ms);
-        Ok(verified)
+        let result = self.shared.finality.verify_finalization(finalization);
+        result.map_err(|error| response.build_error(error))
     }
 
     /// Extends the transition chain to `target_epoch`, which `response` claims to exist.
@@ -277,8 +305,8 @@ impl Client {
         response: &Response,
     ) -> Result<(), ClientError> {
         let transition: Transition = response.decode_body()?;
-        self.check_known_restarts(&transition.finalization.header, response)?;
         let mut chain = self.shared.finality.chain.write();
+        self.check_known_restarts(&transition.finalization.header, response)?;
         // A concurrent request may have appended it.
         if chain.latest_validator_set().epoch() == epoch {
             chain
@@ -290,5 +318,28 @@ impl Client {
             self.start_url_update();
         }
         Ok(())
+    }
+
+    /// Adopts the verified `history`. A certificate cannot be verified before the transitions to its
+    /// epoch, so those are all that a client can have taken from a reversed chain. It drops them.
+    pub(crate) fn add_restart_history(&self, history: &RestartHistory) {
+        let (finality, dispatch) = (&self.shared.finality, &self.shared.dispatch);
+        let mut chain = finality.chain.write();
+        let is_current = |item: &&Transition| !is_reversed(history, &item.finalization.header);
+        if !finality.binding.add_history(history)
+            || self.check_chain().is_err()
+            || chain.transitions().iter().all(|item| is_current(&item))
+        {
+            return;
+        }
+        let mut kept = TransitionChain::new(self.genesis().clone());
+        dispatch.pool.reset_token_addresses();
+        dispatch.set_validators(kept.latest_validator_set());
+        for transition in chain.transitions().iter().take_while(is_current) {
+            (kept.push(transition.clone())).expect("it has extended the same chain before");
+            dispatch.set_validators(kept.latest_validator_set());
+        }
+        *chain = kept;
+        self.start_url_update();
     }
 }

@@ -234,6 +234,24 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
+        let result = tokio::select! {
+            biased;
+            error = self.shared.finality.binding.wait_for_replacement() => Err(error),
+            result = self.run_read(request, policy, check_response, get_demand) => result,
+        };
+        self.check_chain().and(result)
+    }
+
+    async fn run_read<T, F>(
+        &self,
+        request: &Request,
+        policy: ReadPolicy,
+        check_response: impl Fn(Response) -> F,
+        get_demand: impl Fn(&[T], usize) -> Demand,
+    ) -> Result<(Vec<T>, usize), ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
         let (dispatch, options) = (&self.shared.dispatch, &self.shared.options);
         let timeout = options.read_timeout.saturating_add(request.service_time);
         if let Some(validator) = self.pinned_validator {

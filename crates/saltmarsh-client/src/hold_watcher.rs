@@ -87,8 +87,8 @@ impl State {
         let mut added = Self::default();
         added.watches.insert(cursor, watch);
         for (arrived_at, page) in &self.recent_pages {
-            // An older page can be of a chain that a restart has reversed. An expiry is left to
-            // the reader, which proves the pages' chain first.
+            // An older page can be of a chain whose reversal the client has not noticed. An expiry is
+            // left to the reader, which proves the pages' chain first.
             if arrived_at.elapsed() < LONG_POLL_TIME
                 && page.cursors().end > cursor
                 && !added.has_due_hold(page)
@@ -177,6 +177,7 @@ impl HoldWatcher {
 
     /// Fails if the feed after the hold is pruned, or does not advance within the submission timeout.
     pub async fn wait_for_hold(&self, cursor: Cursor) -> WatchResult {
+        self.client.check_chain()?;
         let (waiter, result) = oneshot::channel();
         {
             let mut state = self.state.lock();
@@ -228,7 +229,7 @@ impl HoldWatcher {
         let proven = proof.blocks().iter();
         let proven = BTreeSet::from_iter(proven.map(|block| (block.height(), block.digest())));
         if let Some(&(height, _)) = blocks.difference(&proven).next() {
-            return Err(ClientError::ChainReplaced(height));
+            return Err(self.client.shared.finality.binding.mark_replaced(height));
         }
         let certified = proof.finalization();
         *blocks = BTreeSet::from([(certified.header().height, certified.digest())]);
@@ -261,9 +262,6 @@ impl HoldWatcher {
                 Err(ClientError::Timeout { last_error, .. }) => last_error,
                 Err(error @ ClientError::ChainReplaced(_)) => {
                     state.fail_watches(error, |_| true);
-                    state.recent_pages.clear();
-                    blocks.clear();
-                    feed = self.client.open_internal_feed(options);
                     continue;
                 }
                 Err(error) => {

@@ -64,8 +64,8 @@ impl Participant {
     /// [`FeedOptions::include_holds`] has the later ones, from the returned cursor.
     pub async fn list_incoming_holds(&self) -> Result<(Vec<FeedEntry>, FeedCursor), ClientError> {
         let client = self.client();
-        let restarts = client.read_restart_history().await?;
-        let build_cursor = |position| FeedCursor::new(position, &restarts);
+        client.update_restart_history().await?;
+        let build_cursor = |position| FeedCursor::new(position, &client.get_restart_history());
         let height = client.find_current_height().await?;
         let parameters = client.genesis().parameters();
         let (_, now_ms) = client.shared.finality.get_latest_block();

@@ -9,6 +9,7 @@
 
 mod address_proof;
 mod backoff;
+mod binding;
 mod blocks;
 mod certificate_slot;
 mod chain_time;
@@ -30,6 +31,7 @@ mod hedge;
 mod hold_outcome;
 mod hold_watcher;
 mod holds;
+mod incarnation;
 mod institution;
 pub mod keys;
 mod mailbox;

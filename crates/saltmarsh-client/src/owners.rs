@@ -1,4 +1,4 @@
-//! Which institution owns an account. Neither an owner nor its name ever changes, so the client
+//! Which institution owns an account. On one chain, neither an owner nor its name ever changes, so the client
 //! takes the first accounts from genesis, and caches what validators confirm about later ones.
 
 use std::time::Duration;
@@ -61,7 +61,11 @@ impl Client {
         let count_accounts = || self.shared.owners.read().count_accounts();
         let is_cached = || required_account.is_some_and(|account| account.0 < count_accounts());
         if is_cached() {
-            return Ok(());
+            let genesis_count = self.shared.genesis_account_count;
+            return match required_account.is_some_and(|account| account.0 < genesis_count) {
+                true => self.check_chain(),
+                false => self.confirm_chain().await,
+            };
         }
         // The box keeps the future small for the frequent, cached calls.
         Box::pin(async {

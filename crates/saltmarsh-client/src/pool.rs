@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use saltmarsh_types::{Genesis, ValidatorId, ValidatorSet};
 
 use crate::connection::ConnectionSettings;
-use crate::endpoint::{Endpoint, SharedVerifier, parse_destination};
+use crate::endpoint::{Endpoint, SharedChainGuard, SharedVerifier, parse_destination};
 use crate::session_keys::SessionKeys;
 use crate::token_address::TokenAddress;
 use crate::{ClientError, ClientOptions, ConfigError, CredentialFiles, EndpointOptions, Observer};
@@ -20,6 +20,7 @@ pub(crate) struct Pool {
     pub session_keys: Option<Arc<SessionKeys>>,
     /// For the endpoints without a `url`, if they have a token or a session.
     pub verifier: SharedVerifier,
+    pub chain_guard: SharedChainGuard,
     settings: Arc<ConnectionSettings>,
     observer: Option<Arc<dyn Observer>>,
     /// In ascending order of validator ID.
@@ -51,6 +52,7 @@ impl Pool {
             session_keys: options.uses_sessions().then(|| session_keys.into()),
             inaccessible,
             verifier: SharedVerifier::default(),
+            chain_guard: SharedChainGuard::default(),
             replacements: Mutex::default(),
             token_addresses: Mutex::default(),
             configured: options.endpoints.clone(),
@@ -84,6 +86,7 @@ impl Pool {
                 let needs_proof = !self.has_configured_url(validator);
                 let endpoint = Endpoint::new(validator, url, token, settings, observer)
                     .with_token_file(self.credential_files.find_token_file(validator, token))
+                    .with_chain_guard(self.chain_guard.clone())
                     .with_verifier(needs_proof.then(|| self.verifier.clone()));
                 match is_untrusted {
                     true => Arc::new(endpoint.into_untrusted()),
@@ -127,6 +130,11 @@ impl Pool {
         }
         endpoints.sort_by_key(|endpoint| endpoint.validator);
         *self.endpoints.write() = endpoints.into();
+    }
+
+    /// Forgets the addresses of past epochs, before [`Self::set_validators`] gets each set from genesis again.
+    pub fn reset_token_addresses(&self) {
+        self.token_addresses.lock().clear();
     }
 
     /// Moves the selected validators to the URLs that they have published.

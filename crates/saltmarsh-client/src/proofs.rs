@@ -25,25 +25,13 @@ pub struct CheckedProof {
 impl Client {
     /// Returns one verified proof of all `claims`, whatever the value of `verify_proofs`.
     pub async fn get_proof(&self, claims: &[ClaimRequest]) -> Result<CheckedProof, ClientError> {
-        self.download_proof(claims, true).await
-    }
-
-    /// Without `should_accept`, the proof can be of a reversed chain, which the caller must detect.
-    pub(crate) async fn download_proof(
-        &self,
-        claims: &[ClaimRequest],
-        should_accept: bool,
-    ) -> Result<CheckedProof, ClientError> {
         let request = self.build_file_request(claims);
         let min_height = request.get_min_height();
         self.execute_read(&request, ReadPolicy::default(), |response| async move {
             let proof: Proof = response.decode_body()?;
-            let mut finalization = self
-                .verify_certificate(&proof.finalization, &response)
+            let finalization = self
+                .verify_finalization(&proof.finalization, &response)
                 .await?;
-            if should_accept {
-                finalization = self.accept_finalization(finalization, &response).await?;
-            }
             let contents = finalization
                 .verify_claims(&proof.claims)
                 .map_err(|error| response.build_error(error))?;
@@ -99,7 +87,10 @@ impl Client {
             check_response,
         )
         .await
-        .map_err(|error| source.build_error(format!("no proof confirms it ({error})")))
+        .map_err(|error| match error {
+            ClientError::ChainReplaced(_) => error,
+            _ => source.build_error(format!("no proof confirms it ({error})")),
+        })
     }
 
     fn build_file_request(&self, claims: &[ClaimRequest]) -> Request {

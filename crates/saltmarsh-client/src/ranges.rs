@@ -11,6 +11,7 @@ use saltmarsh_types::{
 
 use crate::hedge::ReadPolicy;
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
+use crate::reversal::Purpose;
 use crate::{Client, ClientError, Request, Response};
 
 /// Where a range starts.
@@ -313,10 +314,9 @@ impl Client {
     ) -> Result<CheckedPage, ClientError> {
         let (page, finalization, certified) = match certified {
             Some(certified) => {
-                let certified = self
-                    .accept_finalization(certified.clone(), response)
+                self.accept_finalization(certified, Purpose::Proof, response)
                     .await?;
-                (response.decode_body()?, None, certified)
+                (response.decode_body()?, None, certified.clone())
             }
             None => {
                 let RangeProof {

@@ -279,7 +279,7 @@ impl Client {
             )));
         }
         if self.shared.options.verify_proofs && height > self.min_height() {
-            self.verify_current_height(height, response).await?;
+            self.verify_height(height, response).await?;
         }
         self.raise_min_height(height);
         Ok(())

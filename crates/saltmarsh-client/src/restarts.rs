@@ -8,20 +8,71 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use saltmarsh_api::{ErrorCode, NetworkResponse, paths};
-use saltmarsh_types::{Height, MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use parking_lot::Mutex;
+use saltmarsh_api::{ErrorCode, paths};
+use saltmarsh_types::{Incarnation, MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::endpoint::Endpoint;
 use crate::epoch::GRACE_PERIOD;
-use crate::finality::MAX_TRANSITION_BYTES;
+use crate::finality::build_transition_request;
 use crate::hedge::ReadPolicy;
+use crate::reversal::Purpose;
+use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError, Request, Response};
 
 /// A read that depends on the records asks for them again after this time.
 pub(crate) const MAX_CHECK_AGE: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The pause after a round in which too few validators answered.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// A time by both clocks, because the monotonic one stops while the machine is suspended.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct RequestTime {
+    instant: Instant,
+    pub unix_ms: u64,
+}
+
+impl RequestTime {
+    pub fn now() -> Self {
+        Self {
+            instant: Instant::now(),
+            unix_ms: get_unix_time_ms(),
+        }
+    }
+
+    /// Block time jumps at a restart, however fast that is.
+    pub fn not_before(self, timestamp_ms: u64) -> Self {
+        let unix_ms = self.unix_ms.max(timestamp_ms);
+        Self { unix_ms, ..self }
+    }
+}
+
+/// `Ok(Some(_))` if too few validators have answered, and the client lists too few to insist on more.
+type RoundResult = Result<Option<ClientError>, ClientError>;
+
+/// The rounds in which all validators are asked for their records.
+#[derive(Default)]
+pub(crate) struct RestartChecks {
+    /// Held during a round, so that concurrent callers share it.
+    round_lock: tokio::sync::Mutex<()>,
+    /// The end and the result of the latest one.
+    latest: Mutex<Option<(RequestTime, RoundResult)>>,
+}
+
+impl RestartChecks {
+    /// Returns the result of the latest round, if that serves a caller from the `requested` time.
+    fn find_result(&self, requested: RequestTime) -> Option<RoundResult> {
+        let latest = self.latest.lock();
+        let (ended, result) = latest.as_ref()?;
+        let max_age = result.as_ref().map_or(Duration::ZERO, |_| MAX_CHECK_AGE);
+        let is_valid = requested.instant <= ended.instant + max_age
+            && requested.unix_ms <= ended.unix_ms + max_age.as_millis() as u64;
+        is_valid.then(|| result.clone())
+    }
+}
 
 /// One validator's unverified history. Release 0.4.0 has no such route, and no `response`.
 struct Answer {
@@ -30,8 +81,12 @@ struct Answer {
     response: Option<Response>,
 }
 
+/// It uses the interactive lane, so that it opens no second connection to a validator.
 fn build_history_request() -> Request {
-    Request::new(paths::RESTARTS, &[], ()).with_bulk_lane(MAX_RESTART_HISTORY_BYTES)
+    Request {
+        max_response_bytes: MAX_RESTART_HISTORY_BYTES,
+        ..Request::new(paths::RESTARTS, &[], ())
+    }
 }
 
 /// The route is public. Release 0.4.0 checks the token before it finds that the route is unknown.
@@ -47,114 +102,194 @@ async fn request_history(endpoint: Arc<Endpoint>) -> Result<Answer, ClientError>
         Err(error) if lacks_route(&error) => None,
         result => Some(result?),
     };
-    let history = response.as_ref().map(Response::decode_body).transpose()?;
-    Ok(Answer {
-        endpoint,
-        history: history.unwrap_or_default(),
-        response,
-    })
+    Answer::new(endpoint, response)
+}
+
+impl Answer {
+    fn new(endpoint: Arc<Endpoint>, response: Option<Response>) -> Result<Self, ClientError> {
+        let history = response.as_ref().map(Response::decode_body).transpose()?;
+        Ok(Self {
+            endpoint,
+            history: history.unwrap_or_default(),
+            response,
+        })
+    }
+}
+
+fn check_extension(
+    history: &RestartHistory,
+    known: &RestartHistory,
+    response: &Response,
+) -> Result<(), ClientError> {
+    match history.extends(known) {
+        true => Ok(()),
+        false => Err(response.build_error(format!(
+            "its restart records end in incarnation {}, which competes with {}; \
+             follow \"Restart records\" in docs/operators/recovery.md",
+            history.get_incarnation(),
+            known.get_incarnation()
+        ))),
+    }
 }
 
 impl Client {
-    /// Learns the network's restart records, unless it did so in the last 5 s. The client then refuses the
-    /// certificates of the blocks that they reverse, which one server could otherwise present as final.
+    /// Returns the verified restart records of this client's chain.
+    pub fn get_restart_history(&self) -> Arc<RestartHistory> {
+        self.shared.finality.binding.get_history()
+    }
+
+    /// Asks all validators for the network's restart records, unless it did so in the last 5 s. A client
+    /// that is pinned or verifies no proofs asks one.
     ///
-    /// The client calls it itself before a statement, range proof or expiry, and before it accepts an old certificate.
+    /// The client calls it itself before a statement, range proof or expiry, and before it checks a saved
+    /// cursor, because one server can hide a record.
     pub async fn update_restart_history(&self) -> Result<(), ClientError> {
         if !self.shared.options.verify_proofs || self.pinned_validator.is_some() {
-            return Ok(());
-        }
-        let (requested_at, requested_ms) = (Instant::now(), self.get_newest_time_ms());
-        let mut checked_at = self.shared.restarts_checked_at.lock().await;
-        // Block time jumps at a restart, however fast that is.
-        if checked_at.is_none_or(|(checked_at, checked_ms)| {
-            requested_at > checked_at + MAX_CHECK_AGE
-                || requested_ms > checked_ms + MAX_CHECK_AGE.as_millis() as u64
-        }) {
-            Box::pin(self.adopt_latest_restarts()).await?;
-            *checked_at = Some((Instant::now(), self.get_newest_time_ms()));
-        }
-        Ok(())
-    }
-
-    /// Asks all validators once, unless it did so in the last 5 s. Unlike [`Self::update_restart_history`],
-    /// it does not wait for the end of an outage, because heights must be readable during one.
-    pub(crate) async fn probe_restart_history(&self) {
-        let mut probed_at = self.shared.restarts_probed_at.lock().await;
-        if probed_at.is_none_or(|probed_at| probed_at.elapsed() > MAX_CHECK_AGE) {
-            let known = self.shared.finality.get_restart_history();
-            let fetch = self.fetch_restart_history(&known);
-            let _ = timeout(self.shared.options.read_timeout / 2, fetch).await;
-            *probed_at = Some(Instant::now());
-        }
-    }
-
-    /// Returns the current records. A client that is pinned, verifies no proofs, or has too few validators
-    /// relies on one server's statement. That is not verified, so the client does not adopt it.
-    pub(crate) async fn read_restart_history(&self) -> Result<Arc<RestartHistory>, ClientError> {
-        self.update_restart_history().await?;
-        let known = self.shared.finality.get_restart_history();
-        let is_confirmed = self.shared.options.verify_proofs && self.pinned_validator.is_none();
-        if is_confirmed && self.can_outvote_faults() {
-            return Ok(known);
-        }
-        let request = build_history_request();
-        let decode_body = |response: Response| async move { response.decode_body() };
-        let read = self.execute_read(&request, ReadPolicy::default(), decode_body);
-        let stated: RestartHistory = match read.await {
-            Err(error) if lacks_route(&error) => return Ok(known),
-            result => result?,
-        };
-        Ok(match stated.extends(&known) {
-            true => Arc::new(stated),
-            false => known,
-        })
-    }
-
-    /// Applies and returns the latest history, which is the known one or extends it.
-    ///
-    /// One validator can hide a record, so this needs `confirmation_count` answers. A client whose
-    /// endpoints cannot supply those despite f faults continues with the known history instead.
-    pub(crate) async fn adopt_latest_restarts(&self) -> Result<RestartHistory, ClientError> {
-        let (shared, started_at) = (&self.shared, Instant::now());
-        let (read_timeout, mut has_failed) = (shared.options.read_timeout, false);
-        let known = shared.finality.get_restart_history();
-        loop {
-            let is_required = self.can_outvote_faults();
-            let fetch_timeout = match is_required {
-                true => read_timeout,
-                false => GRACE_PERIOD,
+            let request = build_history_request();
+            let adopt_records = |response| async move {
+                let endpoint = self.find_source_endpoint(&response)?;
+                let answer = Answer::new(endpoint, Some(response))?;
+                self.adopt_answer(&answer, true).await
             };
-            let error = match timeout(fetch_timeout, self.fetch_restart_history(&known)).await {
-                Ok(Ok(latest)) => {
-                    shared.finality.add_restart_history(&latest);
-                    return Ok(latest);
+            let read = self.execute_read(&request, ReadPolicy::default(), adopt_records);
+            return read.await.or_else(|error| match lacks_route(&error) {
+                true => Ok(()),
+                false => Err(error),
+            });
+        }
+        let check = || self.check_restarts(RequestTime::now());
+        self.repeat_round(check).await.map(drop)
+    }
+
+    /// Like [`Self::update_restart_history`], for a caller that stores the result, which is `known` or extends it.
+    /// It does not rely on the records that one server has supplied to this client.
+    pub(crate) async fn adopt_latest_restarts(
+        &self,
+        known: &RestartHistory,
+    ) -> Result<RestartHistory, ClientError> {
+        let (latest, _) = self.repeat_round(|| self.run_round(known)).await?;
+        Ok(latest)
+    }
+
+    /// Repeats `round` until the read timeout. It fails with a timeout, unless the answers are invalid.
+    async fn repeat_round<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        round: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
+        let (read_timeout, mut last_error) = (self.shared.options.read_timeout, None);
+        let rounds = async {
+            loop {
+                let result = round().await;
+                self.check_chain()?;
+                match result {
+                    Ok(value) => return Ok(value),
+                    Err(error) => last_error = Some(error),
                 }
-                Ok(Err(error)) => error,
-                Err(_) => shared.dispatch.pool.build_timeout_error(read_timeout, None),
-            };
-            let is_invalid = matches!(error, ClientError::InvalidResponse { .. });
-            match has_failed {
-                true if !is_required && !is_invalid => return Ok(RestartHistory::clone(&known)),
-                true if started_at.elapsed() > read_timeout => return Err(error),
-                true => sleep(RETRY_DELAY).await,
-                false => has_failed = true,
+                // It waits for the end of an outage, and follows the transitions to the current members.
+                match self.get_finalized_height().await {
+                    Err(error) if error.is_definitive() => return Err(error),
+                    _ => sleep(RETRY_DELAY).await,
+                }
             }
-            self.wait_for_any_validator().await?;
+        };
+        let result = timeout(read_timeout, Box::pin(rounds)).await;
+        result.unwrap_or_else(|_| match last_error {
+            Some(error @ ClientError::InvalidResponse { .. }) => Err(error),
+            _ => Err((self.shared.dispatch.pool).build_timeout_error(read_timeout, last_error)),
+        })
+    }
+
+    /// Whether a round that serves the `requested` time has excluded an unknown restart for `purpose`.
+    pub(crate) fn has_current_restarts(&self, purpose: Purpose, requested: RequestTime) -> bool {
+        let result = self.shared.restart_checks.find_result(requested);
+        matches!(result, Some(Ok(shortfall)) if shortfall.is_none() || purpose == Purpose::Height)
+    }
+
+    pub(crate) fn has_asked_validators_recently(&self) -> bool {
+        let latest = self.shared.restart_checks.latest.lock();
+        (latest.as_ref()).is_some_and(|(ended, _)| ended.instant.elapsed() < 2 * MAX_CHECK_AGE)
+    }
+
+    /// Waives the answers that the latest round lacks.
+    pub(crate) fn mark_restarts_confirmed(&self) {
+        if let Some((_, Ok(shortfall))) = &mut *self.shared.restart_checks.latest.lock() {
+            *shortfall = None;
         }
     }
 
-    /// Waits for the end of an outage, and follows the transitions. It does not raise `min_height`,
-    /// because the answer can be of a reversed chain.
-    async fn wait_for_any_validator(&self) -> Result<(), ClientError> {
-        let request = Request::new(paths::NETWORK, &[], ());
-        self.execute_read(&request, ReadPolicy::default(), |response| async move {
-            match response.parse_json::<NetworkResponse>()?.finalized_height {
-                Height(0) => Ok(()),
-                height => self.verify_height(height, &response).await.map(drop),
+    /// Runs one round, unless another one serves the `requested` time.
+    pub(crate) async fn check_restarts(&self, requested: RequestTime) -> RoundResult {
+        let checks = &self.shared.restart_checks;
+        let _guard = checks.round_lock.lock().await;
+        if let Some(result) = checks.find_result(requested) {
+            return result;
+        }
+        let previous = checks.latest.lock().clone();
+        if let Some((ended, Err(_))) = previous {
+            sleep_until(ended.instant + RETRY_DELAY).await;
+        }
+        let result = Box::pin(self.run_round(&self.get_restart_history())).await;
+        let result = result.map(|(_, shortfall)| shortfall);
+        let ended = RequestTime::now().not_before(requested.unix_ms);
+        *checks.latest.lock() = Some((ended, result.clone()));
+        result
+    }
+
+    /// Returns the latest history. One validator can hide a record, so that needs `confirmation_count`
+    /// answers. A client whose endpoints cannot supply those despite f faults also gets the shortfall.
+    async fn run_round(
+        &self,
+        known: &RestartHistory,
+    ) -> Result<(RestartHistory, Option<ClientError>), ClientError> {
+        let is_required = self.can_outvote_faults();
+        let round_timeout = match is_required {
+            true => self.shared.options.read_timeout,
+            false => GRACE_PERIOD,
+        };
+        match self.compare_histories(known, round_timeout).await? {
+            (_, Some(error)) if is_required => Err(error),
+            result => Ok(result),
+        }
+    }
+
+    /// Verifies the records of `endpoint`, and returns their incarnation. See [`Self::adopt_answer`].
+    pub(crate) async fn adopt_restarts_of(
+        &self,
+        endpoint: Arc<Endpoint>,
+    ) -> Result<Incarnation, ClientError> {
+        let (answer, is_trusted) = (
+            request_history(endpoint).await?,
+            !self.shared.options.verify_proofs,
+        );
+        self.adopt_answer(&answer, is_trusted).await?;
+        Ok(answer.history.get_incarnation())
+    }
+
+    /// Adopts the records of one server, if they extend the known ones. If their signers' keys are retired,
+    /// only other validators can show that they are true. That is unnecessary while the records reverse
+    /// nothing that the client has, so it then adopts them only from a server that `is_trusted`.
+    async fn adopt_answer(&self, answer: &Answer, is_trusted: bool) -> Result<(), ClientError> {
+        let (history, known) = (&answer.history, self.get_restart_history());
+        let is_new = !known.records().starts_with(history.records());
+        let Some(response) = answer.response.as_ref().filter(|_| is_new) else {
+            return Ok(());
+        };
+        let chain = self.verify_signers(answer, response).await?;
+        check_extension(history, &known, response)?;
+        if let Err(error) = history.verify(&chain, &self.validator_set()) {
+            if !self.shared.finality.has_reversed_block(history) {
+                if is_trusted || !self.can_outvote_faults() {
+                    self.add_restart_history(history);
+                }
+                return Ok(());
             }
-        })
-        .await
+            self.check_restarts(RequestTime::now()).await?;
+            if !(self.get_restart_history().records()).starts_with(history.records()) {
+                return Err(response.build_error(error));
+            }
+        }
+        self.add_restart_history(history);
+        Ok(())
     }
 
     /// Returns the latest verified restart history, which is `known` or extends it.
@@ -170,8 +305,19 @@ impl Client {
         &self,
         known: &RestartHistory,
     ) -> Result<RestartHistory, ClientError> {
-        let (mut answers, mut last_error) =
-            self.collect_answers(self.validator_set().quorum()).await;
+        let read_timeout = self.shared.options.read_timeout;
+        let (latest, shortfall) = self.compare_histories(known, read_timeout).await?;
+        shortfall.map_or(Ok(latest), Err)
+    }
+
+    /// Returns the latest history, and an error if too few validators have given a valid answer.
+    async fn compare_histories(
+        &self,
+        known: &RestartHistory,
+        round_timeout: Duration,
+    ) -> Result<(RestartHistory, Option<ClientError>), ClientError> {
+        let quorum = self.validator_set().quorum();
+        let (mut answers, mut last_error) = self.collect_answers(quorum, round_timeout).await;
         answers.sort_by_key(|answer| Reverse(answer.history.records().len()));
         let (mut latest, mut valid_count) = (known.clone(), 0);
         for answer in &answers {
@@ -182,25 +328,21 @@ impl Client {
                     last_error = Some(error);
                     continue;
                 }
-                if !answer.history.extends(&latest) {
-                    return Err(response.build_error(format!(
-                        "its restart records end in incarnation {}, which competes with {}; \
-                         follow \"Restart records\" in docs/operators/recovery.md",
-                        answer.history.get_incarnation(),
-                        latest.get_incarnation()
-                    )));
-                }
+                check_extension(&answer.history, &latest, response)?;
                 latest = answer.history.clone();
                 // It also applies if too few validators answer to exclude a later record.
-                self.shared.finality.add_restart_history(&latest);
+                self.add_restart_history(&latest);
             }
-            valid_count += 1;
+            valid_count += usize::from(self.counts_answer(answer));
         }
         let (actual, required) = (valid_count, self.get_confirmation_count());
-        match actual >= required {
-            true => Ok(latest),
-            false => Err(last_error.unwrap_or(ClientError::Unconfirmed { actual, required })),
-        }
+        let build_error = || last_error.unwrap_or(ClientError::Unconfirmed { actual, required });
+        Ok((latest, (actual < required).then(build_error)))
+    }
+
+    /// An untrusted follower can supply a record, but cannot confirm one or its absence.
+    fn counts_answer(&self, answer: &Answer) -> bool {
+        !self.is_untrusted_follower(answer.endpoint.validator)
     }
 
     /// Checks the signatures of `answer`, and that retired keys alone cannot have made it.
@@ -215,40 +357,63 @@ impl Client {
             self.verify_signers(answer, response).await?,
         );
         let is_confirmed = |answers: &[Answer]| {
-            let records = answers.iter().map(|other| other.history.records());
+            let counted = answers.iter().filter(|other| self.counts_answer(other));
+            let records = counted.map(|other| other.history.records());
             let confirmations = records.filter(|records| records.starts_with(history.records()));
             confirmations.count() >= self.get_confirmation_count()
         };
         if is_confirmed(answers) {
             return Ok(());
         }
-        self.poll_validators().await;
+        let follow_transitions = async |other: &Answer| {
+            while let epoch = self.validator_set().epoch()
+                && let Ok(response) = (other
+                    .endpoint
+                    .send_request(&build_transition_request(epoch)))
+                .await
+                && self.append_transition(epoch, &response).is_ok()
+            {}
+        };
+        let _ = timeout(
+            GRACE_PERIOD,
+            join_all(answers.iter().map(follow_transitions)),
+        )
+        .await;
         let Err(error) = history.verify(&chain, &self.validator_set()) else {
             return Ok(());
         };
         // The signers of a true record can be slower than the first quorum.
-        match is_confirmed(&self.collect_answers(usize::MAX).await.0) {
+        match is_confirmed(&self.collect_answers(usize::MAX, GRACE_PERIOD).await.0) {
             true => Ok(()),
             false => Err(response.build_error(error)),
         }
     }
 
     /// Waits for `expected_count` answers. Returns them, and the last error of a validator without one.
-    async fn collect_answers(&self, expected_count: usize) -> (Vec<Answer>, Option<ClientError>) {
+    async fn collect_answers(
+        &self,
+        expected_count: usize,
+        round_timeout: Duration,
+    ) -> (Vec<Answer>, Option<ClientError>) {
         let endpoints = self.shared.dispatch.pool.list_endpoints();
-        let endpoints =
-            (endpoints.iter()).filter(|endpoint| !self.is_untrusted_follower(endpoint.validator));
+        let has_few_validators = !self.can_outvote_faults();
+        let endpoints = (endpoints.iter()).filter(|endpoint| {
+            has_few_validators || !self.is_untrusted_follower(endpoint.validator)
+        });
         let mut attempts = FuturesUnordered::from_iter(endpoints.cloned().map(request_history));
         let started_at = Instant::now();
         let (mut answers, mut last_error) = (Vec::new(), None);
-        let required_count = self.get_confirmation_count();
-        while answers.len() < expected_count.max(required_count) {
-            let timeout = match answers.len() >= required_count {
+        let (required_count, mut answer_count) = (self.get_confirmation_count(), 0);
+        while answer_count < expected_count.max(required_count) {
+            let timeout = match answer_count >= required_count {
                 true => GRACE_PERIOD,
-                false => self.shared.options.read_timeout,
+                false => round_timeout,
             };
             match timeout_at(started_at + timeout, attempts.next()).await {
-                Ok(Some(Ok(answer))) => answers.push(answer),
+                Ok(Some(Ok(answer))) => {
+                    answer_count += usize::from(self.counts_answer(&answer));
+                    answers.push(answer);
+                }
                 Ok(Some(Err(error))) => last_error = Some(error),
                 Ok(None) | Err(_) => break,
             }
@@ -272,8 +437,7 @@ impl Client {
         let read_timeout = self.shared.options.read_timeout;
         while chain.latest_validator_set().epoch() < history.signer_epoch() {
             let epoch = chain.latest_validator_set().epoch();
-            let request =
-                Request::new(paths::TRANSITION, &[&epoch], ()).with_bulk_lane(MAX_TRANSITION_BYTES);
+            let request = build_transition_request(epoch);
             let result = timeout(read_timeout, answer.endpoint.send_request(&request));
             let transition = result.await.map_err(|_| {
                 response.build_error(format!("it did not send the transition of epoch {epoch}"))

@@ -21,7 +21,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(800);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(200);
 
 /// Whether `error` is a refusal because a validator or the network lacks capacity.
-fn is_overload(error: &ClientError) -> bool {
+pub(crate) fn is_overload(error: &ClientError) -> bool {
     matches!(
         error.code(),
         Some(ErrorCode::Overloaded | ErrorCode::RateLimited)

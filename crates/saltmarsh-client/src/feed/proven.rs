@@ -146,10 +146,10 @@ impl Feed {
     ) -> Result<VerifiedRange, ClientError> {
         let mut wait_time = should_wait.then_some(LONG_POLL_TIME);
         if should_wait && let Some((source, stream)) = self.open_stream(participant, cursor) {
-            // A call that was cancelled or failed in `check_read` has consumed its page.
+            // A call that was cancelled has consumed its page.
             let page = stream.next_page().await;
             if let Some(range) = page.filter(|range| range.cursors().start == cursor) {
-                let range = self.continuity.check_read(&self.client, Ok(range)).await?;
+                self.client.check_chain()?;
                 self.sources.record_page(source, &range);
                 return Ok(range);
             }
@@ -192,7 +192,7 @@ impl Feed {
         };
         let request = build_range_request(subject, query);
         let read = client.execute_read(&request, policy, check_response);
-        let (source, range) = self.continuity.check_read(client, read.await).await?;
+        let (source, range) = read.await?;
 
         let sources = &mut self.sources;
         sources.record_page(source, &range);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use saltmarsh_api::FeedCursor;
+use saltmarsh_api::{FeedCursor, StaleCursorError};
 use saltmarsh_types::RestartHistory;
 
 use super::Feed;
@@ -23,19 +23,30 @@ impl Feed {
     }
 
     /// Fails with [`ClientError::StaleCursor`] if a restart has reversed a block before [`Self::cursor`].
-    /// Reading a page includes this check. It sends no request unless a restart can have occurred.
+    /// Reading a page includes this check. Only the first one sends requests.
     pub async fn check_cursor(&mut self) -> Result<(), ClientError> {
-        let known = self.client.shared.finality.get_restart_history();
-        let is_current = (self.restarts.as_ref())
-            .is_some_and(|history| !self.continuity.has_gap && !known.extends(history));
-        // Buffered entries belong to the current records.
-        if is_current || !self.is_resumable || !self.buffer.is_empty() {
-            return Ok(());
+        if !self.is_resumable {
+            return self.check_chain();
         }
-        let history = Box::pin(self.client.read_restart_history()).await?;
+        if self.restarts.is_none() {
+            let result = Box::pin(self.client.update_restart_history()).await;
+            self.check_chain().and(result)?;
+        }
+        let history = self.client.get_restart_history();
+        self.check_chain()?;
         self.cursor().check_chain(&history)?;
         self.restarts = Some(history);
-        self.continuity.has_gap = false;
         Ok(())
+    }
+
+    /// Like [`Client::check_chain`](crate::Client::check_chain), but says where to resume if it can.
+    pub(super) fn check_chain(&self) -> Result<(), ClientError> {
+        self.client.check_chain().map_err(|error| {
+            let history = self.client.shared.finality.binding.get_latest_history();
+            match self.cursor().check_chain(&history) {
+                Err(stale @ StaleCursorError::Reversed { .. }) if self.is_resumable => stale.into(),
+                _ => error,
+            }
+        })
     }
 }

@@ -172,11 +172,7 @@ impl Comparison {
         let claims = heights
             .into_iter()
             .map(|height| ClaimRequest::Block { height });
-        // The comparison with the restart block's anchor reports a reversed chain.
-        let proof = client
-            .download_proof(&Vec::from_iter(claims), false)
-            .await?
-            .contents;
+        let proof = client.get_proof(&Vec::from_iter(claims)).await?.contents;
         self.tips.insert(proof.finalization().into());
         for &anchor in chunk {
             let find_block = |height| proof.blocks().iter().find(|block| block.height() == height);

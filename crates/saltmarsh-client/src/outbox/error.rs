@@ -131,6 +131,11 @@ impl OutboxError {
             Self::Aborted(cause)
             | Self::UnsignedRetry { cause, .. }
             | Self::UnresolvedHold { cause, .. } => cause.is_chain_replaced(),
+            Self::Submit(SubmitError::Unresolved { cause, .. } | SubmitError::NotSent(cause))
+            | Self::HistoryUnavailable { cause, .. }
+            | Self::UnreferencedUnavailable { cause, .. } => {
+                matches!(cause, ClientError::ChainReplaced(_))
+            }
             error => matches!(error, Self::ChainReplaced { .. }),
         }
     }

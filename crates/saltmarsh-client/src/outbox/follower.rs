@@ -14,8 +14,8 @@ mod restarts;
 mod rollback;
 mod verification;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use saltmarsh_api::{ErrorCode, FeedEntry};
@@ -105,8 +105,6 @@ pub(super) struct Follower {
     /// Held while the anchors are being proven. It is locked after `state`.
     verification: tokio::sync::Mutex<LastFailure>,
     restarts_checked_at: parking_lot::Mutex<Option<Instant>>,
-    /// Of a block that the client has verified and that the chain no longer has.
-    reversed_height: OnceLock<Height>,
     hold_watcher: HoldWatcher,
     /// It gets the holds in the feed, whose outcomes must be stored before they are pruned.
     open_holds: mpsc::UnboundedSender<HeldCalls>,
@@ -132,7 +130,6 @@ impl Follower {
             state: tokio::sync::Mutex::default(),
             verification: tokio::sync::Mutex::default(),
             restarts_checked_at: parking_lot::Mutex::default(),
-            reversed_height: OnceLock::new(),
             hold_watcher: HoldWatcher::new(&client.unpin_validator(), signer),
             open_holds,
             unsaved_holds: parking_lot::Mutex::default(),

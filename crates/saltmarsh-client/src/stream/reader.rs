@@ -1,13 +1,9 @@
 //! The task of one stream: it sends the request, and passes each answer to its submission.
 
-use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use http_body_util::Either;
 use http_body_util::combinators::BoxBody;
 use saltmarsh_api::stream::{
@@ -36,8 +32,6 @@ pub(super) struct StreamReader {
     progress_count: usize,
     /// The latest certificate, until the observer has seen it with an acknowledgement.
     attachment: Bytes,
-    /// Each has at least one attempt, and may wait for a certificate.
-    verifications: FuturesUnordered<BoxFuture<'static, ()>>,
 }
 
 impl StreamEntry {
@@ -93,7 +87,6 @@ impl StreamReader {
             writer,
             progress_count: 0,
             attachment: Bytes::new(),
-            verifications: FuturesUnordered::new(),
         }
     }
 
@@ -123,7 +116,6 @@ impl StreamReader {
         let error = result.err();
         let error = error.unwrap_or_else(|| self.build_stream_error("it ended without an answer"));
         self.fail_entries(&error, None);
-        while self.verifications.next().await.is_some() {}
     }
 
     fn get_client(&self) -> Result<Client, ClientError> {
@@ -183,15 +175,7 @@ impl StreamReader {
         }
         let mut decoder = FrameDecoder::new(MAX_RESPONSE_PAYLOAD_BYTES);
         loop {
-            let mut next_chunk = pin!(head.read_chunk());
-            let chunk = loop {
-                tokio::select! {
-                    biased;
-                    Some(()) = self.verifications.next() => {}
-                    chunk = &mut next_chunk => break chunk?,
-                }
-            };
-            let Some(chunk) = chunk else {
+            let Some(chunk) = head.read_chunk().await? else {
                 return Ok(());
             };
             decoder.push(chunk);
@@ -278,8 +262,8 @@ impl StreamReader {
                     },
                     acknowledgement,
                 };
-                self.verifications
-                    .push(acknowledged.complete_submissions(client).boxed());
+                // It can hold a lock for which the check of the next certificate waits.
+                tokio::spawn(acknowledged.complete_submissions(client));
             }
             ResponseFrame::Status {
                 sequence,

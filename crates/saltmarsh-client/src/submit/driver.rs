@@ -113,6 +113,9 @@ impl<'a> SubmissionDriver<'a> {
             }
             tokio::select! {
                 biased;
+                cause = target.client.shared.finality.binding.wait_for_replacement() => {
+                    return Err(SubmitError::Unresolved { key: target.key, cause });
+                }
                 Some(completion) = self.attempts.next() => {
                     if let Some(execution) = self.handle_completion(completion) {
                         return Ok(execution);

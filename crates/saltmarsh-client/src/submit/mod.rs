@@ -85,13 +85,20 @@ impl Client {
         options: SubmitOptions,
     ) -> Result<Execution, SubmitError> {
         let (shared, mailbox) = (&self.shared, Mailbox::new(batch.cloned()));
+        let is_first_submission = batch.is_some() && shared.chain_time.take_unsent_id(key.id);
+        let build_unresolved_error = |cause| SubmitError::Unresolved { key, cause };
+        self.check_chain()
+            .map_err(|cause| match is_first_submission {
+                true => SubmitError::NotSent(cause),
+                false => build_unresolved_error(cause),
+            })?;
         let unpinned = self.pinned_validator.map(|_| self.unpin_validator());
         let first_validator = options.first_validator.or(self.pinned_validator);
         let target = Target {
             client: unpinned.as_ref().unwrap_or(self),
             key,
             min_height: self.min_height(),
-            is_first_submission: batch.is_some() && shared.chain_time.take_unsent_id(key.id),
+            is_first_submission,
             id: shared
                 .dispatch
                 .start_submission(mailbox.clone(), first_validator),
@@ -107,6 +114,7 @@ impl Client {
         };
         let timeout = options.timeout.unwrap_or(shared.options.submit_timeout);
         let result = tokio::time::timeout(timeout, resolution).await;
+        self.check_chain().map_err(build_unresolved_error)?;
         let execution = result.map_err(|_| SubmitError::Unresolved {
             key,
             cause: shared

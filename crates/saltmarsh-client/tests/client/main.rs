@@ -5,6 +5,7 @@ mod configuration;
 mod confirmations;
 mod failover;
 mod feed;
+mod incarnations;
 mod ingress;
 mod lying;
 mod mock;

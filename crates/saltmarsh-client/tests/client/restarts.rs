@@ -79,16 +79,16 @@ async fn record_of_retired_keys_counts_only_if_an_honest_validator_has_adopted_i
 
 #[tokio::test]
 async fn client_on_a_reversed_chain_verifies_a_record_with_the_transitions_of_its_sender() {
-    // The farthest validator is not in the first quorum.
-    let fixture = Fixture::start_with(&[0, 0, 0, 100], |_| {}).await;
-    let (network, empty) = (&fixture.network, RestartHistory::default());
-    let genesis_chain = network.ledger.state().chain.fork_at(0);
-    network.ledger.rotate_keys(ValidatorId(0));
-    fixture.client.sync_transitions().await.unwrap();
-    assert_eq!(fixture.client.validator_set().epoch(), Epoch(1));
-
     // Validators 0 to 2 sign. After a rotation of validator 1, the client knows only one of their keys.
     for (rotated_id, sender_indexes) in [(3, &[0][..]), (1, &[0, 3])] {
+        // The farthest validator is not in the first quorum.
+        let fixture = Fixture::start_with(&[0, 0, 0, 100], |_| {}).await;
+        let (network, empty) = (&fixture.network, RestartHistory::default());
+        let genesis_chain = network.ledger.state().chain.fork_at(0);
+        network.ledger.rotate_keys(ValidatorId(0));
+        fixture.client.sync_transitions().await.unwrap();
+        assert_eq!(fixture.client.validator_set().epoch(), Epoch(1));
+
         let mut current = genesis_chain.fork_at(0);
         let change = build_key_rotation(current.validators(), ValidatorId(rotated_id), 1);
         current.append_validator_change(&change);

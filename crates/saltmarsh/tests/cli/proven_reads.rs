@@ -16,7 +16,9 @@ use saltmarsh_types::{
     Decode, Encode, ProtocolVersion, RangePage, RangeProof, RangeSubject, RestartHistory,
 };
 
-use crate::outbox::omission::{ProxyResult, connect_through_handler, forward_request, start_proxy};
+use crate::outbox::omission::{
+    ProxyResult, connect_through_handler, forward_request, forward_without_incarnation, start_proxy,
+};
 use crate::outbox::restarts::sign_restart_at;
 use crate::ranges::upgrade_to_version_5;
 use crate::sdk::load_participant;
@@ -505,7 +507,11 @@ async fn one_slow_server_proves_an_expiry() {
 }
 
 /// Returns a client whose validator 0 has a reversed chain. Validators 1 and 2 serve only the restart record.
-async fn connect_to_survivor(network: &Network, history: &RestartHistory) -> Client {
+async fn connect_to_survivor(
+    network: &Network,
+    history: &RestartHistory,
+    should_hide_incarnation: bool,
+) -> Client {
     let encoding = bytes::Bytes::from(history.to_bytes());
     let serve_history = move |request: Request<Incoming>| {
         let response = (request.uri().path() == api::paths::RESTARTS)
@@ -519,6 +525,11 @@ async fn connect_to_survivor(network: &Network, history: &RestartHistory) -> Cli
         endpoint.validator = ValidatorId(id);
         endpoint.url = Some(start_proxy(serve_history.clone()).await);
         options.endpoints.push(endpoint);
+    }
+    if should_hide_incarnation {
+        let url = (network.generated.genesis.validator_set().members()[0].api_url).clone();
+        let forward = move |request| forward_without_incarnation(url.clone(), request);
+        options.endpoints[0].url = Some(start_proxy(forward).await);
     }
     options.confirmation_count = NonZeroUsize::new(2);
     (options.read_timeout, options.submit_timeout) =
@@ -552,7 +563,7 @@ async fn survivor_of_a_reversed_chain_proves_no_statement_range_or_expiry() {
     };
     let results = histories.iter().map(async |history| {
         // Each read has a new client, which knows no restart.
-        let connect = || connect_to_survivor(&network, history);
+        let connect = || connect_to_survivor(&network, history, false);
         tokio::join!(
             async { connect().await.get_statement(ACCOUNT, query).await.is_ok() },
             async { connect().await.get_expiry_proof(key).await.is_ok() },
@@ -562,9 +573,9 @@ async fn survivor_of_a_reversed_chain_proves_no_statement_range_or_expiry() {
     let results = futures_util::future::join_all(results).await;
     assert_eq!(results, [(false, false, false); 2]);
 
-    // The same server is accepted if its chain has the restart block.
+    // The same server is accepted if its chain has the restart block, and it names no earlier incarnation.
     let header = client.get_executed_block(height).await.unwrap().header;
-    let client = connect_to_survivor(&network, &sign_restart_at(&network, &header)).await;
+    let client = connect_to_survivor(&network, &sign_restart_at(&network, &header), true).await;
     check_statement(&network, &client, query).await;
     assert_eq!(client.wait_for_batch(key).await, expired);
 }
@@ -585,7 +596,7 @@ async fn feed_without_proofs_refuses_a_page_of_a_reversed_chain() {
         async move {
             match request.uri().path() == api::paths::RESTARTS {
                 true => Ok(Response::new(Full::new(encoding))),
-                false => forward_request(url, request, false).await,
+                false => forward_without_incarnation(url, request).await,
             }
         }
     };

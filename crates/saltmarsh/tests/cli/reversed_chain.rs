@@ -390,13 +390,16 @@ async fn check_replayed_height(epoch: Epoch) {
     options.read_timeout = Duration::from_secs(20);
     let poller = connect_client(&network, hide_heights(&network, options.clone()).await);
     let readers = [(); 2].map(|()| connect_client(&network, options.clone()));
-    let (confirmed_height, height, block) = tokio::join!(
+    let timekeeper = connect_client(&network, options.clone());
+    let (confirmed_height, time_ms, height, block) = tokio::join!(
         poller.confirm_finalized_height(),
+        timekeeper.get_certified_time_ms(),
         readers[0].get_finalized_height(),
         readers[1].get_block(api::BlockSelector::Latest, false),
     );
     assert_eq!((confirmed_height, height.ok()), (Ok(Height(0)), None));
     assert!(block.is_err(), "{block:?}");
+    assert!(time_ms.is_err(), "{time_ms:?}");
     // The current chain would answer no later read with a reversed `min_height`.
     assert_eq!(readers.map(|client| client.min_height()), [Height(0); 2]);
 }
@@ -428,7 +431,6 @@ async fn client_with_the_restart_records_enters_no_reversed_epoch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the client has entered a reversed epoch")]
 async fn new_client_enters_no_reversed_epoch() {
     let (network, options) = prepare_replay(Epoch(1)).await;
     let options = ClientOptions {

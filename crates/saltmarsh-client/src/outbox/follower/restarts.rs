@@ -22,11 +22,10 @@ impl Follower {
         if checked_at.is_some_and(|checked_at| requested_at - checked_at <= MAX_CHECK_AGE) {
             return Ok(false);
         }
-        let finality = &self.client.shared.finality;
         let stored = self.access_history(|history, _| history.read_restarts());
         let stored = stored.await?;
-        finality.add_restart_history(&stored);
-        let latest = self.client.adopt_latest_restarts().await?;
+        self.client.add_restart_history(&stored);
+        let latest = self.client.adopt_latest_restarts(&stored).await?;
         let has_new_records = latest.records() != stored.records();
         if has_new_records {
             // The rollback corrects only the record. The next proof finds this process's reversed results.
@@ -88,7 +87,7 @@ impl Follower {
     /// Fails if the validators serve a chain without the latest restart block. Their statements about
     /// reversed blocks would then be those of a reversed chain.
     pub(super) async fn prove_restart_block(&self) -> Result<(), OutboxError> {
-        let restarts = self.client.shared.finality.get_restart_history();
+        let restarts = self.client.get_restart_history();
         let anchors = Vec::from_iter(restarts.records().last().map(Anchor::from));
         let mut comparison = Comparison::default();
         match comparison.add_anchors(&self.client, anchors).await {

@@ -50,9 +50,7 @@ impl Follower {
                     .is_some_and(|proven_at| requested_at - proven_at <= max_age)
         };
         loop {
-            if let Some(&height) = self.reversed_height.get() {
-                return Err(OutboxError::ChainReplaced { height });
-            }
+            self.client.check_chain()?;
             let references = references.clone();
             let lookup = self
                 .access_history(move |history, log_start| {
@@ -88,8 +86,8 @@ impl Follower {
             .await?;
         // The client's heights and certificates are of the other chain too.
         if let Some(anchor) = own_tips.intersection(&comparison.reversed).next() {
-            let height = *self.reversed_height.get_or_init(|| anchor.height);
-            return Err(OutboxError::ChainReplaced { height });
+            let binding = &self.client.shared.finality.binding;
+            return Err(binding.mark_replaced(anchor.height).into());
         }
         if !lookup.metadata.is_anchored || !comparison.is_proven() {
             self.prove_restart_block().await?;

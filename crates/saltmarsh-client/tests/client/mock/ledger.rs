@@ -79,6 +79,23 @@ impl Ledger {
         state.append_block(Vec::new(), &self.parameters);
     }
 
+    /// Replaces the blocks from `height` on as a coordinated restart does, and returns the restart block's header.
+    pub fn restart_at(&self, height: Height) -> saltmarsh_types::Header {
+        let mut state = self.state.write();
+        let last = state.chain.last_block().header.clone();
+        let timestamp_ms = last.timestamp_ms + self.parameters.batch_ttl_ms + 1;
+        state.chain = state.chain.fork_at(height.0 - 1);
+        state.finalizations.split_off(&height);
+        (state.executions).retain(|_, execution| execution.height < height);
+        state.fixed_timestamp_ms = Some(timestamp_ms);
+        state.chain.append_block_with(vec![], vec![], |header| {
+            header.timestamp_ms = timestamp_ms;
+            header.view.0 = last.view.0 + 1000;
+        });
+        state.finalize_last_block();
+        state.chain.last_block().header.clone()
+    }
+
     /// Ends the epoch with a change of all keys of `validator`.
     pub fn rotate_keys(&self, validator: ValidatorId) {
         let mut state = self.state.write();

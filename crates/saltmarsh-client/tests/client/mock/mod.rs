@@ -113,6 +113,8 @@ pub enum Behavior {
     /// Signs the address of genesis with the key of genesis, and states epoch 0.
     SignGenesisAddress,
     WithholdTransitions,
+    /// Proves no block by its height, as if all headers were in an unavailable archive.
+    LoseArchive,
     /// Knows only genesis, but has the keys of the latest epoch too.
     MissKeyRotation,
 }
@@ -136,6 +138,8 @@ pub struct MockValidator {
     url: String,
     /// `None` if the validator lacks that route, as release 0.4.0 does.
     pub restart_history: Mutex<Option<saltmarsh_types::RestartHistory>>,
+    /// What its responses name. `None` stands for release 0.5.0.
+    pub incarnation: Mutex<Option<saltmarsh_types::Incarnation>>,
     /// Replaces the transitions of the shared chain.
     pub transitions: Mutex<Option<saltmarsh_types::TransitionChain>>,
     /// The distinct `Authorization` headers received.
@@ -219,6 +223,7 @@ impl MockNetwork {
                 round_trip,
                 url,
                 restart_history: Mutex::default(),
+                incarnation: Mutex::default(),
                 transitions: Mutex::default(),
                 authorizations: Mutex::default(),
                 max_streams: MAX_STREAMS.into(),

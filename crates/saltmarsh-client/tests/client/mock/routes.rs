@@ -133,6 +133,9 @@ impl MockValidator {
             Behavior::WithholdTransitions if path.starts_with(paths::TRANSITIONS) => {
                 ErrorCode::EpochNotFound
             }
+            Behavior::LoseArchive if path.starts_with("/v1/proofs/blocks/") => {
+                ErrorCode::HistoryUnavailable
+            }
             Behavior::HideLaterBlocks if path == paths::BATCHES => ErrorCode::InvalidSignature,
             Behavior::PruneBelow(height) if path == paths::FEED => {
                 let query = Query::<FeedQuery>::try_from_uri(uri).unwrap();
@@ -312,6 +315,12 @@ async fn inject_faults(
     response
         .headers_mut()
         .insert(FINALIZED_HEIGHT_HEADER, height.0.into());
+    if let Some(incarnation) = *validator.incarnation.lock() {
+        let value = incarnation.to_string().parse().unwrap();
+        response
+            .headers_mut()
+            .insert("saltmarsh-incarnation", value);
+    }
     validator.transmit_message().await.map_err(reset_stream)?;
     Ok(response)
 }
@@ -636,10 +645,16 @@ async fn get_finalization(validator: Validator, Path(block): Path<BlockSelector>
     }
 }
 
-async fn get_transition(validator: Validator, Path(epoch): Path<usize>) -> Vec<u8> {
+async fn get_transition(validator: Validator, Path(epoch): Path<usize>) -> Response {
     let (own_chain, state) = (validator.transitions.lock(), validator.ledger.state());
     let chain = own_chain.as_ref().unwrap_or(&state.chain.transitions);
-    chain.transitions()[epoch].to_bytes()
+    match chain.transitions().get(epoch) {
+        Some(transition) => transition.to_bytes().into_response(),
+        None => {
+            let body = ErrorResponse::new(ErrorCode::EpochNotFound, "mock");
+            (StatusCode::NOT_FOUND, Json(body)).into_response()
+        }
+    }
 }
 
 async fn get_restart_history(validator: Validator) -> Response {

@@ -8,7 +8,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use saltmarsh_api::{ErrorResponse, FINALIZED_HEIGHT_HEADER, FOLLOWER_HEADER};
+use saltmarsh_api::{ErrorResponse, FINALIZED_HEIGHT_HEADER, FOLLOWER_HEADER, INCARNATION_HEADER};
 use saltmarsh_types::Height;
 
 use super::access::{ClientIdentity, authorize_request, is_public_request};
@@ -45,6 +45,7 @@ pub(super) async fn handle_request(
             .headers_mut()
             .insert(FINALIZED_HEIGHT_HEADER, height.0.into());
     }
+    (response.headers_mut()).insert(INCARNATION_HEADER, api.incarnation.clone());
     if api.node.follower.is_some() {
         (response.headers_mut()).insert(FOLLOWER_HEADER, HeaderValue::from_static("true"));
     }

@@ -98,6 +98,7 @@ pub struct ApiState {
     pub requests: Arc<Capacity>,
     /// The encoding, which all responses share. It is constant while the block store is open.
     pub restart_history: Bytes,
+    pub incarnation: axum::http::HeaderValue,
     pub waiters: Arc<Capacity>,
     /// The part of `submission_bytes` that streamed batches can use, so that their answers fit too.
     pub streamed_bytes: Arc<Capacity>,
@@ -120,6 +121,7 @@ impl ApiState {
             .max_connections
             .saturating_mul(2)
             .max(MAX_QUEUED_JOBS);
+        let incarnation = node.history.restart_history().get_incarnation();
         let max_requests = config.max_concurrent_requests;
         let archive = node.archive.clone().map(WorkerArchive::new).map(Arc::new);
         Self {
@@ -129,6 +131,7 @@ impl ApiState {
             },
             archive,
             restart_history: node.history.restart_history().to_bytes().into(),
+            incarnation: (incarnation.to_string().try_into()).expect("a digest is hexadecimal"),
             authenticator: Authenticator::new(config, node.services.ledger.clone()),
             address_signer: AddressSigner::new(get_latest_set),
             proof_cache: ProofCache::new(),

@@ -58,6 +58,16 @@ pub async fn forward_request(
     Ok(Response::from_parts(head, Full::new(body)))
 }
 
+/// For a proxy that serves other restart records than the validator's, whose responses name their incarnation.
+pub async fn forward_without_incarnation(
+    validator_url: String,
+    request: Request<impl Body<Error: std::error::Error + Send + Sync + 'static>>,
+) -> ProxyResult {
+    let mut response = forward_request(validator_url, request, false).await?;
+    (response.headers_mut()).remove(saltmarsh_api::INCARNATION_HEADER);
+    Ok(response)
+}
+
 /// Returns the proxy's URL.
 pub async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
     handle_request: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,

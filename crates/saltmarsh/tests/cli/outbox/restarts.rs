@@ -8,7 +8,7 @@ use saltmarsh_node::KeyDirectory;
 use saltmarsh_types::testing::build_restart_record;
 use saltmarsh_types::{Encode, Header, Height, RestartHistory, ValidatorIndex};
 
-use super::omission::{build_pruned_response, forward_request, start_proxies};
+use super::omission::{build_pruned_response, forward_without_incarnation, start_proxies};
 use super::reversals::{DATA_DIRECTORY, add_blocks, copy_directory};
 use super::*;
 
@@ -66,12 +66,8 @@ pub async fn open_with_history(
             {
                 return build_pruned_response();
             }
-            forward_request(
-                url,
-                hyper::Request::from_parts(head, Full::new(body)),
-                false,
-            )
-            .await
+            let request = hyper::Request::from_parts(head, Full::new(body));
+            forward_without_incarnation(url, request).await
         }
     });
     let config_path = network.get_path("proxy.toml");
