@@ -67,6 +67,7 @@ class Feed(Iterator[FeedEntry]):
         return self._next_cursor
 
     def __next__(self) -> FeedEntry:
+        self._discard_reversed_entries()
         while not self._entries:
             try:
                 self._fill_buffer(should_wait=True)
@@ -78,10 +79,15 @@ class Feed(Iterator[FeedEntry]):
 
     def read_page(self, *, should_wait: bool = False) -> list[FeedEntry]:
         """Return the next entries, possibly none. `should_wait` waits up to 2 s for new ones."""
+        self._discard_reversed_entries()
         if not self._entries:
             self._fill_buffer(should_wait)
         entries, self._entries = list(self._entries), deque()
         return entries
+
+    def _discard_reversed_entries(self) -> None:
+        if self._entries and self._native.is_chain_replaced():
+            self._entries, self._next_cursor = deque(), self.cursor
 
     def _fill_buffer(self, should_wait: bool) -> None:
         entries, next_cursor = self._native.read_page(self._next_cursor, should_wait)
@@ -101,6 +107,7 @@ class Client:
     """A connection to a network that trusts only the genesis file. Threads can share it.
 
     Calls block, release the GIL and retry across validators. Reads are monotonic.
+    Once a restart has reversed a block that it has seen, every call fails with "chain_replaced".
     """
 
     def __init__(

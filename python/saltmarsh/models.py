@@ -196,7 +196,10 @@ class ValidatorStatus:
 
 @dataclass(slots=True)
 class FeedEntry:
-    """A final transfer. `cursor` is its own position; to resume after it, save `Feed.cursor`."""
+    """A final transfer. `cursor` is its own position; to resume after it, save `Feed.cursor`.
+
+    A hold's `cursor` also names its chain, so `wait_for_hold` refuses it once the hold is reversed.
+    """
 
     cursor: str
     timestamp_ms: int

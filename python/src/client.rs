@@ -295,7 +295,7 @@ impl Client {
             }
         })?;
         Ok((
-            convert_entries(reference.py(), &found.entries)?,
+            convert_entries(reference.py(), &self.inner, &found.entries)?,
             found.proof.map(convert_proof),
             found.from_height.0,
             found.to_height.0,

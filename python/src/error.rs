@@ -43,9 +43,10 @@ impl IntoException for ClientError {
             Self::InvalidResponse { .. } => "invalid_response",
             Self::UnknownValidator(_) => "unknown_validator",
             Self::Timeout { .. } => "timeout",
-            Self::Unconfirmed { .. } | Self::UnknownEpoch { .. } | Self::StaleFollowers { .. } | Self::UnconfirmedChain { .. } => {
-                "unconfirmed"
-            }
+            Self::Unconfirmed { .. }
+            | Self::UnknownEpoch { .. }
+            | Self::StaleFollowers { .. }
+            | Self::UnconfirmedChain { .. } => "unconfirmed",
             Self::StaleCursor(StaleCursorError::Reversed { resume_cursor, .. }) => {
                 let arguments = (
                     self.to_string(),

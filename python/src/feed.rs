@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyString, PyTuple};
 use saltmarsh_client::api::{FeedEntry, MAX_PAGE_ENTRIES};
 use saltmarsh_client::types::RestartHistory;
-use saltmarsh_client::{ClientError, FeedCursor, FeedOptions, Outcome};
+use saltmarsh_client::{ClientError, FeedCursor, FeedOptions, HoldCursor, Outcome};
 use tokio::task::JoinHandle;
 
 use crate::client::Client;
@@ -84,7 +84,9 @@ impl Feed {
                 }
                 // An empty or failed prefetch may be outdated.
                 Some((_, Continuation::Prefetch(task))) => match task.await {
-                    Ok(Ok(page)) if !page.0.is_empty() => return Ok(page),
+                    Ok(Ok(page)) if !page.0.is_empty() && !self.is_chain_replaced() => {
+                        return Ok(page);
+                    }
                     _ => {}
                 },
                 None => {}
@@ -103,12 +105,20 @@ impl Feed {
             false => Continuation::Idle(Box::new(feed)),
         };
         *self.continuation.lock().expect("no holder panics") = Some((next_cursor, continuation));
-        Ok((convert_entries(py, &entries)?, next_cursor.to_string()))
+        Ok((
+            convert_entries(py, &self.client, &entries)?,
+            next_cursor.to_string(),
+        ))
+    }
+
+    /// Whether a restart has reversed a block that the client has seen. Reading a page then fails.
+    fn is_chain_replaced(&self) -> bool {
+        self.client.check_chain().is_err()
     }
 
     /// Returns the cursor that continues at `position`, which is that of an entry of the previous page.
     fn format_cursor(&self, position: &str) -> PyResult<String> {
-        let position = parse_argument("position", position)?;
+        let position = parse_argument::<HoldCursor>("position", position)?.position();
         let restarts = self.restarts.lock().expect("no holder panics");
         Ok(FeedCursor::new(position, &restarts).to_string())
     }
@@ -117,6 +127,7 @@ impl Feed {
 /// Returns a `saltmarsh.FeedEntry` for each of `entries`.
 pub fn convert_entries<'py>(
     py: Python<'py>,
+    client: &saltmarsh_client::Client,
     entries: &[FeedEntry],
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let class = py.import("saltmarsh.models")?.getattr("FeedEntry")?;
@@ -126,7 +137,7 @@ pub fn convert_entries<'py>(
     let collector = py.import("gc")?;
     let was_enabled = collector.call_method0("isenabled")?.is_truthy()?;
     collector.call_method0("disable")?;
-    let objects = create_entries(&class, create_uuid, entries);
+    let objects = create_entries(&class, create_uuid, client, entries);
     if was_enabled {
         collector.call_method0("enable")?;
     }
@@ -137,6 +148,7 @@ pub fn convert_entries<'py>(
 fn create_entries<'py>(
     class: &Bound<'py, PyAny>,
     create_uuid: impl Fn(&[u8; 16]) -> PyResult<Bound<'py, PyAny>>,
+    client: &saltmarsh_client::Client,
     entries: &[FeedEntry],
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let py = class.py();
@@ -149,7 +161,11 @@ fn create_entries<'py>(
         let batch_id = create_uuid(group[0].batch_id.as_bytes())?;
         for entry in group {
             cursor.clear();
-            write!(cursor, "{}", entry.cursor).expect("a String accepts any text");
+            let result = match entry.outcome {
+                Outcome::Held => write!(cursor, "{}", client.get_hold_cursor(entry.cursor)),
+                _ => write!(cursor, "{}", entry.cursor),
+            };
+            result.expect("a String accepts any text");
             let reference = entry
                 .reference
                 .map(|reference| create_uuid(reference.0.as_bytes()));
@@ -174,7 +190,9 @@ fn create_entries<'py>(
             object.setattr(intern!(py, "original_reference"), original.transpose()?)?;
             object.setattr(intern!(py, "is_linked"), entry.is_linked)?;
             object.setattr(intern!(py, "is_hold"), entry.is_hold)?;
-            let hold_cursor = entry.hold_cursor.map(|cursor| cursor.to_string());
+            let hold_cursor = entry
+                .hold_cursor
+                .map(|position| client.get_hold_cursor(position).to_string());
             object.setattr(intern!(py, "hold_cursor"), hold_cursor)?;
             let reason = entry.rejection_reason.map(|reason| reason.to_string());
             object.setattr(intern!(py, "rejection_reason"), reason)?;

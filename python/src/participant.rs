@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use saltmarsh_client::api::files::ClientFile;
 use saltmarsh_client::types::BatchContent;
 use saltmarsh_client::{
-    AccountId, Height, Outcome, ParticipantId, Resolution, SubmitError, TransferReceipt,
+    AccountId, Height, HoldCursor, Outcome, ParticipantId, Resolution, SubmitError, TransferReceipt,
 };
 
 use crate::client::{Client, convert_timeout};
@@ -137,7 +137,7 @@ impl Participant {
         let receipt = self.executor.block_on(py, hold)?;
         Ok((
             ReceiptFactory::new(py)?.create_receipt(receipt)?,
-            receipt.cursor.to_string(),
+            (self.inner.client().get_hold_cursor(receipt.cursor)).to_string(),
         ))
     }
 
@@ -153,7 +153,10 @@ impl Participant {
         let (holds, cursor) = self
             .executor
             .block_on(py, self.inner.list_incoming_holds())?;
-        Ok((convert_entries(py, &holds)?, cursor.to_string()))
+        Ok((
+            convert_entries(py, self.inner.client(), &holds)?,
+            cursor.to_string(),
+        ))
     }
 
     fn resolve_hold<'py>(
@@ -163,14 +166,19 @@ impl Participant {
         transfer: &Bound<'py, PyAny>,
         reason: Option<&str>,
     ) -> PyResult<Bound<'py, PyAny>> {
+        let cursor: HoldCursor = parse_argument("hold.cursor", cursor)?;
         let resolutions = [Resolution::new(
-            parse_argument("hold.cursor", cursor)?,
+            cursor.position(),
             extract_payment(transfer)?.into(),
             reason
                 .map(|text| parse_argument("reason", text))
                 .transpose()?,
         )];
-        let request = async { self.inner.resolve_holds(&resolutions).await.remove(0) };
+        let request = async {
+            let check = self.inner.client().check_hold_cursor(cursor);
+            check.await.map_err(SubmitError::NotSent)?;
+            self.inner.resolve_holds(&resolutions).await.remove(0)
+        };
         ReceiptFactory::new(py)?.create_hold_outcome(self.executor.block_on(py, request)?)
     }
 

@@ -5,11 +5,12 @@ import pickle
 import re
 import shutil
 import subprocess
+import uuid
 
 import pytest
 from conftest import TIMEOUT_S, run_devnet
 
-from saltmarsh import Client, Participant, ReversedCursorError, Transfer
+from saltmarsh import Client, Participant, RequestError, ReversedCursorError, Transfer
 
 PAYEE = 250
 VALIDATOR_INDEXES = range(4)
@@ -55,6 +56,9 @@ def test_feed_refuses_a_cursor_that_was_saved_on_a_reversed_chain(tmp_path):
         bank.send_transfer(Transfer(0, PAYEE, 2))
         running_feed = bank.client.open_feed(participant=bank.id, account=PAYEE)
         assert [next(running_feed).amount, next(running_feed).amount] == [1, 2]
+        _, reversed_hold_cursor = bank.send_hold(Transfer(0, PAYEE, 5, uuid.uuid4()), 50)
+        old_client, buffered_feed = bank.client, bank.client.open_feed(participant=bank.id)
+        assert next(buffered_feed).amount == 1
     restart_from_backups(directory)
 
     with run_devnet(directory):
@@ -75,3 +79,20 @@ def test_feed_refuses_a_cursor_that_was_saved_on_a_reversed_chain(tmp_path):
         feed = open_feed(feed.cursor)
         assert next(feed).amount == 4
         assert open_feed(feed.cursor).read_page() == []
+
+        for call in [
+            lambda: old_client.get_balance(0),
+            lambda: old_client.get_owner(PAYEE),
+            lambda: next(buffered_feed),
+            lambda: bank.wait_for_hold(reversed_hold_cursor),
+        ]:
+            with pytest.raises(RequestError) as raised:
+                call()
+            assert raised.value.code == "chain_replaced"
+
+        deadline_ms = bank.send_transfer(Transfer(0, 0, 0)).timestamp_ms + 50_000
+        bank.send_transfer(Transfer(0, PAYEE, 6, uuid.uuid4(), deadline_ms, is_hold=True))
+        payee = Participant(directory / "participants/1.toml")
+        [hold], _ = payee.list_incoming_holds()
+        assert "@" in hold.cursor
+        assert payee.accept_hold(hold) == bank.wait_for_hold(hold.cursor)

@@ -59,6 +59,16 @@ pub enum StaleCursorError {
          reconcile and resume at a cursor of the form HEIGHT"
     )]
     UnknownIncarnation(FeedCursor),
+    #[error(
+        "cursor {cursor} is of a chain that a restart has replaced from height {height} on, so its hold is \
+         reversed, and another one can have its position; list the holds again. Only if the hold was made \
+         after the network's latest restart, use cursor {current_cursor}"
+    )]
+    ReversedHold {
+        cursor: HoldCursor,
+        height: Height,
+        current_cursor: HoldCursor,
+    },
 }
 
 impl FeedCursor {
@@ -86,6 +96,57 @@ impl FeedCursor {
             resume_cursor: Self::new(Cursor::from_height(restart_height), history),
             current_cursor: Self::new(self.position, history),
         })
+    }
+}
+
+/// The position of a hold, and the incarnation of its block. Its text has the forms of a [`FeedCursor`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldCursor(FeedCursor);
+
+impl HoldCursor {
+    /// Returns `position` on the chain that `history` describes.
+    pub fn new(position: Cursor, history: &RestartHistory) -> Self {
+        let tag = FeedCursor::new(get_block_end(position), history).tag;
+        Self(FeedCursor { position, tag })
+    }
+
+    /// The position does not name its chain, so don't save it.
+    pub fn position(self) -> Cursor {
+        self.0.position
+    }
+
+    /// Fails unless the chain that `history` describes has the hold's block.
+    pub fn check_chain(self, history: &RestartHistory) -> Result<(), StaleCursorError> {
+        let position = get_block_end(self.position());
+        let result = FeedCursor { position, ..self.0 }.check_chain(history);
+        result.map_err(|error| match error {
+            StaleCursorError::Reversed { resume_cursor, .. } => StaleCursorError::ReversedHold {
+                cursor: self,
+                height: resume_cursor.position.height,
+                current_cursor: Self::new(self.position(), history),
+            },
+            _ => StaleCursorError::UnknownIncarnation(self.0),
+        })
+    }
+}
+
+/// Returns a position at which a feed has read the block of `position`.
+fn get_block_end(position: Cursor) -> Cursor {
+    let index = u16::MAX;
+    Cursor { index, ..position }
+}
+
+impl fmt::Display for HoldCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for HoldCursor {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        text.parse().map(Self)
     }
 }
 
@@ -214,6 +275,23 @@ mod tests {
                 actual_height, expected_height,
                 "{saved} {current_heights:?}"
             );
+        }
+    }
+
+    #[test]
+    fn hold_cursor_is_refused_exactly_if_a_later_restart_replaced_its_block() {
+        for (saved_heights, current_heights, position, is_valid) in [
+            (&[][..], &[100][..], "99:7", true),
+            (&[], &[100], "100:0", false),
+            (&[100], &[100], "100:0", true),
+            (&[100], &[100, 200], "199:0", true),
+            (&[100], &[100, 50], "101:0", false),
+            (&[100], &[], "101:0", false),
+        ] {
+            let saved = HoldCursor::new(position.parse().unwrap(), &build_history(saved_heights));
+            let loaded: HoldCursor = saved.to_string().parse().unwrap();
+            let result = loaded.check_chain(&build_history(current_heights));
+            assert_eq!(result.is_ok(), is_valid, "{saved} {current_heights:?}");
         }
     }
 

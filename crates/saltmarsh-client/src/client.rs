@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
@@ -46,6 +46,7 @@ pub(crate) struct SharedState {
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
     pub restart_checks: RestartChecks,
+    pub has_checked_hold_cursor: AtomicBool,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
     pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
@@ -69,6 +70,7 @@ impl Client {
             url_updater: BackgroundTask::default(),
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
+            has_checked_hold_cursor: AtomicBool::new(false),
             restart_checks: RestartChecks::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),

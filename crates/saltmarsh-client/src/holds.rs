@@ -1,10 +1,11 @@
 //! Holds: transfers that reserve their amount until the payee's bank accepts or rejects them.
 //! `examples/two_banks.rs` shows both banks.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use saltmarsh_api::{Cursor, FeedEntry};
+use saltmarsh_api::{Cursor, FeedEntry, StaleCursorError};
 use saltmarsh_types::{
     BatchContent, HoldResult, Outcome, ProtocolVersion, RangeSubject, RejectionReason, Resolution,
     Transfer, TransferOptions,
@@ -13,13 +14,53 @@ use saltmarsh_types::{
 use crate::hold_outcome::HoldOutcome;
 use crate::participant::TRANSFERS_PER_BATCH;
 use crate::{
-    ClientError, FeedCursor, FeedOptions, Participant, RangeEnd, RangeStart, SubmitError,
-    TransferReceipt,
+    Client, ClientError, FeedCursor, FeedOptions, HoldCursor, Participant, RangeEnd, RangeStart,
+    SubmitError, TransferReceipt,
 };
+
+impl Client {
+    /// Returns the cursor of the hold at `position`, which is that of a receipt or an entry from this client.
+    /// A restart with data loss reuses positions, so save this cursor, which names its chain.
+    pub fn get_hold_cursor(&self, position: Cursor) -> HoldCursor {
+        self.shared
+            .has_checked_hold_cursor
+            .store(true, Ordering::Relaxed);
+        HoldCursor::new(position, &self.get_restart_history())
+    }
+
+    /// Returns the position of `cursor`, unless a restart has reversed its block. A client that has
+    /// neither made nor checked a hold's cursor asks for the restart records.
+    pub async fn check_hold_cursor(&self, cursor: HoldCursor) -> Result<Cursor, ClientError> {
+        let has_checked = &self.shared.has_checked_hold_cursor;
+        if !has_checked.load(Ordering::Relaxed) {
+            Box::pin(self.update_restart_history()).await?;
+            has_checked.store(true, Ordering::Relaxed);
+        }
+        self.check_chain()?;
+        if let Err(StaleCursorError::UnknownIncarnation(_)) =
+            cursor.check_chain(&self.get_restart_history())
+        {
+            Box::pin(self.update_restart_history()).await?;
+        }
+        cursor.check_chain(&self.get_restart_history())?;
+        Ok(cursor.position())
+    }
+
+    /// Returns the result of `read` for the position of `cursor`. The read itself can reveal a restart.
+    async fn read_hold<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        cursor: HoldCursor,
+        read: impl FnOnce(Cursor) -> F,
+    ) -> Result<T, ClientError> {
+        let result = read(self.check_hold_cursor(cursor).await?).await;
+        self.check_hold_cursor(cursor).await.and(result)
+    }
+}
 
 impl Participant {
     /// Reserves the amount of `transfer`, which needs a reference, for `timeout`. That is at most
-    /// `batch_ttl_ms`. If the outcome is `held`, [`Self::wait_for_hold`] takes the receipt's cursor.
+    /// `batch_ttl_ms`. If the outcome is `held`, [`Client::get_hold_cursor`] of the receipt's position
+    /// is the argument of [`Self::wait_for_hold`].
     ///
     /// Calling it twice opens two holds. An [`Outbox`](crate::outbox::Outbox) prevents that.
     pub async fn send_hold(
@@ -40,12 +81,18 @@ impl Participant {
     /// and the payee's get the same outcome. Concurrent calls share their requests.
     ///
     /// After an error, the hold may have been accepted.
-    pub async fn wait_for_hold(&self, cursor: Cursor) -> Result<HoldOutcome, ClientError> {
-        Ok(self.holds.wait_for_hold(cursor).await?.1)
+    pub async fn wait_for_hold(&self, cursor: HoldCursor) -> Result<HoldOutcome, ClientError> {
+        let wait = |position| self.holds.wait_for_hold(position);
+        Ok(self.client().read_hold(cursor, wait).await?.1)
     }
 
     /// Returns the hold at `cursor` of this participant's feed. It may be closed by now.
-    pub async fn get_hold(&self, cursor: Cursor) -> Result<FeedEntry, ClientError> {
+    pub async fn get_hold(&self, cursor: HoldCursor) -> Result<FeedEntry, ClientError> {
+        let read = |position| self.read_hold_entry(position);
+        self.client().read_hold(cursor, read).await
+    }
+
+    async fn read_hold_entry(&self, cursor: Cursor) -> Result<FeedEntry, ClientError> {
         let mut feed = self.client().open_internal_feed(FeedOptions {
             cursor: cursor.into(),
             participant: Some(self.id()),

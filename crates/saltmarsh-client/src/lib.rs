@@ -82,7 +82,7 @@ pub use proofs::CheckedProof;
 pub use ranges::{CheckedRange, RangeEnd, RangeStart};
 pub use receipt::TransferReceipt;
 pub use reference::{is_placeholder_reference, normalize_number, parse_reference};
-pub use saltmarsh_api::{self as api, Cursor, Execution, FeedCursor, StaleCursorError};
+pub use saltmarsh_api::{self as api, Cursor, Execution, FeedCursor, HoldCursor, StaleCursorError};
 pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
 pub use saltmarsh_types::{
     self as types, AccountId, AccountStatus, Batch, BatchId, BatchKey, Height, Outcome,

@@ -100,6 +100,25 @@ impl<'a> Run<'a> {
 
     /// Updates the open rows from the chain, and fails if they must not be sent. It sends nothing.
     pub async fn check_payments(&mut self) -> Result<()> {
+        let result = self.update_rows().await;
+        self.check_chain(result)
+    }
+
+    /// Returns the `result` of a step, unless a restart has reversed a block that the client has seen.
+    /// That block can have the result of any row, whatever the step has returned.
+    fn check_chain(&mut self, result: Result<()>) -> Result<()> {
+        let chain_result = self.participant.client().check_chain();
+        let is_reported =
+            matches!(&result, Err(RunError::Outbox(error)) if error.is_chain_replaced());
+        if is_reported || chain_result.is_err() {
+            self.rows.reset_states();
+            self.previously_paid_count = Some(0);
+        }
+        result?;
+        Ok(chain_result.map_err(OutboxError::from)?)
+    }
+
+    async fn update_rows(&mut self) -> Result<()> {
         let status = self.outbox.update_record().await?;
         // The record can grow between these lookups. In this order, an attempt implies its registration.
         let selects_retries = self.options.retry_rejected && self.previously_paid_count.is_none();
@@ -137,7 +156,8 @@ impl<'a> Run<'a> {
     /// Binds the run ID to the payments, unless it is registered already.
     pub async fn register_payments(&mut self) -> Result<()> {
         if !self.is_registered() {
-            self.send_registration().await?;
+            let result = self.send_registration().await;
+            self.check_chain(result)?;
             // Of two runs that passed the first check together, the later one now sees the earlier one.
             self.check_payments().await?;
         }
@@ -191,12 +211,7 @@ impl<'a> Run<'a> {
     pub async fn send_rows(&mut self, report_progress: impl Fn()) -> Result<()> {
         assert!(self.is_registered(), "rows need a final registration");
         let result = self.send_rounds(report_progress).await;
-        // The reversed blocks can have the result of any row.
-        if matches!(&result, Err(RunError::Outbox(error)) if error.is_chain_replaced()) {
-            self.rows.reset_states();
-            self.previously_paid_count = Some(0);
-        }
-        result
+        self.check_chain(result)
     }
 
     async fn send_rounds(&mut self, report_progress: impl Fn()) -> Result<()> {

@@ -30,7 +30,9 @@ impl Session {
             .map(|index| TransferReceipt::new(key, execution, index))
             .filter(|receipt| receipt.outcome == Outcome::Held)
             .map(|receipt| async move {
-                let result = bank.wait_for_hold(receipt.cursor).await;
+                let result = bank
+                    .wait_for_hold(bank.client().get_hold_cursor(receipt.cursor))
+                    .await;
                 let party = HoldParty::Payer { scheduled_us };
                 self.record_hold(party, receipt.cursor, held_us, result);
             });

@@ -113,7 +113,8 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 .try_for_each(|(index, &outcome)| {
                     let text = match is_inconclusive(&outcome) {
                         true if outcome == Outcome::Held => {
-                            let cursor = TransferReceipt::new(key, execution, index).cursor;
+                            let position = TransferReceipt::new(key, execution, index).cursor;
+let cursor = client.get_hold_cursor(position);
                             format!("HELD: `hold wait {cursor}` shows whether it is paid")
                         }
                         true => format!("NOT EXECUTED ({outcome}): another batch may have paid its reference; repeat the payment's command, or use `find REFERENCE`"),

@@ -5,7 +5,7 @@ use saltmarsh_api::{Cursor, FeedCursor, FeedEntry};
 use saltmarsh_client::{Client, ClientError, Feed, FeedOptions};
 use saltmarsh_iso20022::NotificationWriter;
 use saltmarsh_payment_file::input::AmountFormat;
-use saltmarsh_types::{AccountId, Genesis, Height, ParticipantId, Reference, RestartHistory};
+use saltmarsh_types::{AccountId, Height, Outcome, ParticipantId, Reference, RestartHistory};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
@@ -113,8 +113,7 @@ async fn print_lines(
     while let Some(entries) = page {
         // One page is printed while the next is downloaded. A failed download waits for that.
         let (client, restarts) = (client.clone(), feed.get_restart_history());
-        let printer =
-            spawn_blocking(move || print_entries(client.genesis(), &restarts, &entries, output));
+        let printer = spawn_blocking(move || print_entries(&client, &restarts, &entries, output));
         let download = async { anyhow::Ok(read_page(feed, end_height).await) };
         page = tokio::try_join!(async { printer.await? }, download)?.1?;
     }
@@ -170,7 +169,7 @@ struct JsonLine<'a> {
 }
 
 fn print_entries(
-    genesis: &Genesis,
+    client: &Client,
     restarts: &RestartHistory,
     entries: &[FeedEntry],
     output: OutputArguments,
@@ -182,7 +181,7 @@ fn print_entries(
                 entry,
                 next_cursor: FeedCursor::new(entry.cursor.next(), restarts),
             })?,
-            false => format_entry(genesis, entry) + ": " + &format_outcome(entry.outcome),
+            false => format_entry(client, entry) + ": " + &format_outcome(entry.outcome),
         });
     }
     // Standard output makes a system call for each write that ends a line.
@@ -192,12 +191,16 @@ fn print_entries(
     }
 }
 
-pub fn format_entry(genesis: &Genesis, entry: &FeedEntry) -> String {
+/// The cursor of a hold is the argument of other commands, so it names its chain.
+pub fn format_entry(client: &Client, entry: &FeedEntry) -> String {
+    let cursor = match entry.outcome {
+        Outcome::Held => client.get_hold_cursor(entry.cursor).to_string(),
+        _ => entry.cursor.to_string(),
+    };
     format!(
-        "{:<12} {} {:>18} {}",
-        entry.cursor.to_string(),
+        "{cursor:<12} {} {:>18} {}",
         format_timestamp(entry.timestamp_ms),
-        format_amount(genesis, entry.amount),
+        format_amount(client.genesis(), entry.amount),
         format_route(&entry.to_transfer())
     )
 }

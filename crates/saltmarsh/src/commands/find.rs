@@ -66,7 +66,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         for entry in &found.entries {
             print_line!(
                 "{}: {}\n{:12} signed by {}, batch {}, index {}",
-                format_entry(client.genesis(), entry),
+                format_entry(&client, entry),
                 format_outcome(entry.outcome),
                 "",
                 format_signer(entry.participant),
@@ -80,7 +80,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
             found.to_height,
             found.entries.len()
         )?;
-        match hold.map(|hold| hold.cursor) {
+        match hold.map(|hold| client.get_hold_cursor(hold.cursor)) {
             Some(cursor) if has_open_hold => {
                 print_line!("The hold at {cursor} is open; `hold wait {cursor}` shows how it ends")?
             }

@@ -5,8 +5,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::ClaimRequest;
-use saltmarsh_client::{ClientError, HoldOutcome, Participant, RangeEnd, RangeStart, SubmitError};
-use saltmarsh_types::{Cursor, RangeSubject, RejectionReason};
+use saltmarsh_client::{
+    ClientError, HoldCursor, HoldOutcome, Participant, RangeEnd, RangeStart, SubmitError,
+};
+use saltmarsh_types::{RangeSubject, RejectionReason};
 use serde_json::{Value, json};
 
 use super::feed::format_entry;
@@ -54,8 +56,8 @@ enum Action {
 #[derive(clap::Args)]
 struct HoldArguments {
     /// The cursor of the hold, as `hold list` prints it
-    #[arg(value_name = "HEIGHT:INDEX")]
-    cursor: Cursor,
+    #[arg(value_name = "HEIGHT:INDEX[@TAG]")]
+    cursor: HoldCursor,
     /// Also write the proof of the outcome to this file
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
@@ -96,7 +98,9 @@ pub async fn run_command(
             explain_error(participant.reject_hold(&hold, *reason).await)?
         }
         _ => match participant.wait_for_hold(*cursor).await {
-            Err(error @ ClientError::NoHold(_)) => return Err(error.into()),
+            Err(error @ (ClientError::NoHold(_) | ClientError::StaleCursor(_))) => {
+                return Err(error.into());
+            }
             Err(error) => {
                 print_diagnostic!("error: the hold may have been accepted: {error}");
                 return Ok(exit::UNRESOLVED.into());
@@ -141,11 +145,18 @@ fn explain_error(result: Result<HoldOutcome, SubmitError>) -> Result<HoldOutcome
 
 async fn list_holds(participant: &Participant, output: OutputArguments) -> Result<ExitCode> {
     let (holds, next_cursor) = participant.list_incoming_holds().await?;
+    let client = participant.client();
+    let mut reports = Vec::new();
+    for hold in &holds {
+        let mut report = serde_json::to_value(hold)?;
+        report["cursor"] = json!(client.get_hold_cursor(hold.cursor));
+        reports.push(report);
+    }
     output.print_result(
-        &json!({ "holds": holds, "next_cursor": next_cursor }),
+        &json!({ "holds": reports, "next_cursor": next_cursor }),
         || {
             for hold in &holds {
-                let entry = format_entry(participant.client().genesis(), hold);
+                let entry = format_entry(client, hold);
                 print_line!("{entry}, signed by {}", format_signer(hold.participant))?;
             }
             print_line!("Open incoming holds: {}", holds.len())
@@ -154,7 +165,7 @@ async fn list_holds(participant: &Participant, output: OutputArguments) -> Resul
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn build_hold_report(cursor: Cursor, outcome: HoldOutcome) -> Value {
+pub fn build_hold_report(cursor: HoldCursor, outcome: HoldOutcome) -> Value {
     let resolution = outcome.get_resolution().map(|receipt| {
         json!({
             "participant": receipt.batch_key.participant,
@@ -172,7 +183,7 @@ pub fn build_hold_report(cursor: Cursor, outcome: HoldOutcome) -> Value {
     })
 }
 
-pub fn describe_hold(cursor: Cursor, outcome: HoldOutcome) -> String {
+pub fn describe_hold(cursor: HoldCursor, outcome: HoldOutcome) -> String {
     match outcome {
         HoldOutcome::Accepted(receipt) => format!("{cursor}, accepted at {}", receipt.cursor),
         HoldOutcome::Rejected(receipt, reason) => format!(
@@ -186,7 +197,7 @@ pub fn describe_hold(cursor: Cursor, outcome: HoldOutcome) -> String {
 /// Writes the proof of the resolution. An expiry has none, so its proof is the feed up to the deadline.
 pub async fn write_hold_proof(
     participant: &Participant,
-    cursor: Cursor,
+    cursor: HoldCursor,
     outcome: HoldOutcome,
     path: &Path,
 ) -> Result<()> {
@@ -201,7 +212,7 @@ pub async fn write_hold_proof(
             let end = RangeEnd::TimeMs(deadline_ms.unwrap_or_default() + 1);
             let subject = RangeSubject::Feed(participant.id());
             client
-                .get_range_proof(subject, RangeStart::Cursor(cursor), end)
+                .get_range_proof(subject, RangeStart::Cursor(cursor.position()), end)
                 .await?
                 .file
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::files::read_json_document;
 use saltmarsh_api::{BlockSelector, BundleRequest, ClaimRequest, MAX_BUNDLE_CLAIMS};
-use saltmarsh_client::{CheckedRange, Client, RangeEnd, RangeStart};
+use saltmarsh_client::{CheckedRange, Client, HoldCursor, RangeEnd, RangeStart};
 use saltmarsh_types::{
     AccountId, BatchKey, Cursor, Height, Outcome, ParticipantId, RangeSubject, VerifiedFinalization,
 };
@@ -76,8 +76,8 @@ enum Subject {
     Expiry(BatchArguments),
     /// Prove a hold's result with all receipts of a feed from the hold to its deadline, which it awaits
     Hold {
-        /// The cursor of the receipt with the outcome `held`
-        cursor: Cursor,
+        /// The cursor of the receipt with the outcome `held`, as `hold list` prints it
+        cursor: HoldCursor,
         /// The owner of its payer or payee [default: the configured participant]
         #[arg(long, value_parser = parse_signer)]
         participant: Option<ParticipantId>,
@@ -241,8 +241,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 async fn download_hold_proof(
     client: &Client,
     owner: ParticipantId,
-    cursor: Cursor,
+    cursor: HoldCursor,
 ) -> Result<CheckedRange> {
+    let cursor = client.check_hold_cursor(cursor).await?;
     let (subject, start) = (RangeSubject::Feed(owner), RangeStart::Cursor(cursor));
     let first_block = RangeEnd::Height(cursor.height);
     let proof = client.get_range_proof(subject, start, first_block).await?;

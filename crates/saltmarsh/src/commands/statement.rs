@@ -5,7 +5,7 @@ use saltmarsh_api::{StatementQuery, StatementResponse};
 use saltmarsh_client::Client;
 use saltmarsh_iso20022::{StatementPeriod, write_statement};
 use saltmarsh_payment_file::input::AmountFormat;
-use saltmarsh_types::{AccountId, Genesis, Height};
+use saltmarsh_types::{AccountId, Height};
 
 use super::feed::format_entry;
 use crate::connection::ConnectionArguments;
@@ -72,7 +72,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     arguments
         .output
-        .print_result(&statement, || print_statement(client.genesis(), &statement))
+        .print_result(&statement, || print_statement(&client, &statement))
 }
 
 async fn fetch_block_time(client: &Client, height: Height) -> Result<u64> {
@@ -84,7 +84,8 @@ async fn fetch_block_time(client: &Client, height: Height) -> Result<u64> {
     Ok(entry.header.timestamp_ms)
 }
 
-fn print_statement(genesis: &Genesis, statement: &StatementResponse) -> Result<()> {
+fn print_statement(client: &Client, statement: &StatementResponse) -> Result<()> {
+    let genesis = client.genesis();
     print_field("account", statement.account)?;
     print_field(
         "blocks",
@@ -97,7 +98,7 @@ fn print_statement(genesis: &Genesis, statement: &StatementResponse) -> Result<(
     for entry in &statement.entries {
         print_line!(
             "  {}; balance {}",
-            format_entry(genesis, &entry.transfer),
+            format_entry(client, &entry.transfer),
             format_amount(genesis, entry.balance)
         )?;
     }

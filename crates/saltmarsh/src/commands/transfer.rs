@@ -133,7 +133,8 @@ async fn check_earlier_attempt(
     for index in 0..execution.outcomes.len() {
         let receipt = TransferReceipt::new(key, &execution, index);
         if receipt.outcome == Outcome::Held {
-            let outcome = participant.wait_for_hold(receipt.cursor).await;
+            let cursor = participant.client().get_hold_cursor(receipt.cursor);
+            let outcome = participant.wait_for_hold(cursor).await;
             let outcome = outcome.map_err(|cause| SubmitError::Unresolved { key, cause })?;
             has_settled |= outcome.to_outcome().is_settled();
         }
@@ -307,8 +308,9 @@ impl PaymentArguments {
         if let Some(salt) = message_salt {
             report["message_salt"] = json!(salt);
         }
+        let get_hold_cursor = || client.get_hold_cursor(receipt.cursor);
         if let Some(outcome) = hold_outcome {
-            report["hold"] = build_hold_report(receipt.cursor, outcome);
+            report["hold"] = build_hold_report(get_hold_cursor(), outcome);
         }
         if !linked.is_empty() {
             report["linked"] = Value::from_iter(linked.iter().map(|(transfer, receipt)| {
@@ -338,7 +340,7 @@ impl PaymentArguments {
                     print_field("message salt", salt)?;
                 }
                 if let Some(outcome) = hold_outcome {
-                    print_field("hold", describe_hold(receipt.cursor, outcome))?;
+                    print_field("hold", describe_hold(get_hold_cursor(), outcome))?;
                 }
                 for (transfer, receipt) in linked {
                     let outcome = format_outcome(receipt.outcome);
@@ -353,7 +355,7 @@ impl PaymentArguments {
                 print_field("latency", format!("{latency_ms} ms"))
             })?;
             if let Some((path, outcome)) = self.proof.as_ref().zip(hold_outcome) {
-                write_hold_proof(participant, receipt.cursor, outcome, path).await?;
+                write_hold_proof(participant, get_hold_cursor(), outcome, path).await?;
             } else if let Some(path) = &self.proof {
                 let claims = Vec::from_iter(results.iter().map(|(_, receipt)| {
                     ClaimRequest::for_transfer(receipt.batch_key, receipt.index)

@@ -19,9 +19,10 @@ use crate::sessions::{read_text, send_request};
 use crate::support::{Network, TIMEOUT, wait_until};
 
 const MAX_CLOCK_SKEW_MS: u64 = 2_000;
+const PAYEE_CONFIG: &str = "--config participants/1.toml";
 
 /// Returns a network with backups of validators 0 to 2, and a transfer that those lack.
-async fn prepare_reversal() -> (Network, TransferReceipt) {
+pub async fn prepare_reversal() -> (Network, TransferReceipt) {
     let mut network = Network::generate(4, |spec| {
         spec.parameters.max_clock_skew_ms = MAX_CLOCK_SKEW_MS;
     });
@@ -43,7 +44,7 @@ async fn prepare_reversal() -> (Network, TransferReceipt) {
 }
 
 /// Returns the restart height.
-fn restart_with_data_loss(network: &mut Network) -> Height {
+pub fn restart_with_data_loss(network: &mut Network) -> Height {
     block_in_place(|| {
         let height = restart_from_backups(network);
         for index in 0..3 {
@@ -168,9 +169,21 @@ async fn server_that_replays_a_reversed_chain_proves_no_payment() {
 async fn running_feed_fails_after_a_restart_has_reversed_its_entries() {
     let (mut network, receipt) = prepare_reversal().await;
     let mut feeds = Vec::new();
-    for participant in [Some(ParticipantId(0)), None] {
-        let client = Client::new(network.generated.genesis.clone(), read_options(&network));
-        let mut feed = open_feed(&client.unwrap(), participant, receipt.cursor);
+    let mut follower_options = read_options(&network);
+    follower_options.endpoints.truncate(1);
+    let members = network.generated.genesis.validator_set().members();
+    follower_options.endpoints[0].url = Some(members[0].api_url.clone());
+    follower_options.endpoints[0].validator = ValidatorId::FIRST_FOLLOWER;
+    for (participant, options) in [
+        (Some(ParticipantId(0)), read_options(&network)),
+        (None, read_options(&network)),
+        (Some(ParticipantId(0)), follower_options),
+    ] {
+        let mut feed = open_feed(
+            &connect_client(&network, options),
+            participant,
+            receipt.cursor,
+        );
         assert_eq!(feed.next_entry().await.unwrap().cursor, receipt.cursor);
         feeds.push(feed);
     }
@@ -301,6 +314,48 @@ async fn feed_command_refuses_a_cursor_of_a_reversed_chain() {
         read_lines(&receipts[1].cursor.height.to_string()),
         lines[1..]
     );
+}
+
+/// Opens a hold of participant 0 for participant 1, and returns its cursor as `hold list` prints it.
+async fn send_hold(network: &Network) -> String {
+    let bank = load_participant(network, 0);
+    let block_time_ms = bank.client().get_certified_time_ms().await.unwrap();
+    let transfer = Transfer {
+        reference: Some(parse_reference("invoice-1")),
+        ..build_transfer(0, 250, 5)
+    };
+    let transfer = transfer.with_options(TransferOptions {
+        deadline_ms: Some(block_time_ms + 55_000),
+        is_hold: true,
+        ..TransferOptions::default()
+    });
+    let receipt = bank.send_transfer(transfer).await.unwrap();
+    assert_eq!(receipt.outcome, Outcome::Held);
+    let report = block_in_place(|| network.get_json(&format!("hold list {PAYEE_CONFIG}")));
+    report["holds"][0]["cursor"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_commands_refuse_a_cursor_of_a_reversed_chain() {
+    let (mut network, _) = prepare_reversal().await;
+    restart_with_data_loss(&mut network);
+    let cursor = send_hold(&network).await;
+    // A hold of the reversed chain at this position had this cursor.
+    let reversed_cursor = cursor.split('@').next().unwrap();
+    let run_command = |command: &str, cursor: &str| {
+        block_in_place(|| network.run_command(&format!("{command} {cursor} {PAYEE_CONFIG}")))
+    };
+    for command in [
+        "hold accept",
+        "hold reject --reason AC04",
+        "hold wait",
+        "proof hold",
+    ] {
+        run_command(command, reversed_cursor).assert_result(1, "its hold is reversed");
+    }
+    for command in ["hold accept", "hold wait"] {
+        run_command(command, &cursor).assert_result(0, &format!("{cursor}, accepted"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -275,7 +275,11 @@ async fn pages_of_two_chains_prove_no_expiry() {
     add_blocks(&network, 60).await;
     let payer = load_participant(&network, 0);
     let client = payer.client().clone();
-    let wait = tokio::spawn(async move { payer.wait_for_hold(hold.cursor).await });
+    let wait = tokio::spawn(async move {
+        payer
+            .wait_for_hold(payer.client().get_hold_cursor(hold.cursor))
+            .await
+    });
     wait_until(|| client.min_height() > hold.cursor.height);
     let read_height = client.min_height();
     wait_until(|| client.min_height() > read_height);

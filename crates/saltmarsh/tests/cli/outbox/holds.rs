@@ -83,7 +83,9 @@ async fn a_hold_ends_with_its_acceptance_rejection_or_expiry() {
             .eq(outcomes)
     );
     assert!(results.iter().all(|found| !found.is_repeated));
-    let expiry = payee.wait_for_hold(results[2].receipt.cursor).await;
+    let expiry = payee
+        .wait_for_hold(payee.client().get_hold_cursor(results[2].receipt.cursor))
+        .await;
     assert!(
         matches!(expiry, Ok(HoldOutcome::Expired { .. })),
         "{expiry:?}"
@@ -172,15 +174,22 @@ async fn only_a_closing_resolution_in_the_own_feed_ends_a_hold() {
         .await
         .unwrap();
     let (cursor, hold) = (held.cursor, receive_hold(&payee, 0).await);
-    assert_eq!(payee.get_hold(cursor).await, Ok(hold));
+    assert_eq!(
+        payee.get_hold(payee.client().get_hold_cursor(cursor)).await,
+        Ok(hold)
+    );
     assert_eq!(payer.list_incoming_holds().await.unwrap().0, []);
     // Another feed lacks every resolution, which must not look like an expiry.
     assert_eq!(
-        third_party.wait_for_hold(cursor).await,
+        third_party
+            .wait_for_hold(third_party.client().get_hold_cursor(cursor))
+            .await,
         Err(ClientError::NoHold(cursor))
     );
     assert_eq!(
-        payee.get_hold(cursor.next()).await,
+        payee
+            .get_hold(payee.client().get_hold_cursor(cursor.next()))
+            .await,
         Err(ClientError::NoHold(cursor.next()))
     );
     let resolve = async {
@@ -205,8 +214,8 @@ async fn only_a_closing_resolution_in_the_own_feed_ends_a_hold() {
         payee.accept_hold(&hold).await.unwrap()
     };
     let (sent, received, accepted) = tokio::join!(
-        payer.wait_for_hold(cursor),
-        payee.wait_for_hold(cursor),
+        payer.wait_for_hold(payer.client().get_hold_cursor(cursor)),
+        payee.wait_for_hold(payee.client().get_hold_cursor(cursor)),
         resolve
     );
     assert_eq!([sent, received], [Ok(accepted), Ok(accepted)]);

@@ -11,6 +11,7 @@ mod limits;
 mod model;
 mod oracle;
 mod proxy;
+mod reversal;
 mod seeded;
 mod testbed;
 
