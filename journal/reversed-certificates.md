@@ -1,5 +1,7 @@
 # Reversed certificates
 
+[One incarnation per client](one-incarnation-per-client.md) has replaced the rules below. The age of a certificate is still their basis.
+
 ## Problem
 
 The blocks that a restart with data loss reverses keep their valid certificates. Under protocol version 5, the SDK takes a feed from one server.

@@ -4,7 +4,7 @@
 
 **Symptom.** The restart block was in an unavailable archive. New outboxes and feeds timed out, and a transfer that had settled was unresolved.
 
-**Cause.** A client that knew a record accepted no certificate without a proof of that block. The outbox asked for the same proof.
+**Cause.** A client that knew a record accepted no certificate without a proof of that block.
 
 **Fix.** A recent certificate needs no proof, because its view and age exclude a reversed chain. An old one needs it only after a restart by an earlier release.
 

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{
-    BINARY_CONTENT_TYPE, ClaimRequest, Cursor, FeedCursor, FeedEntry, FeedPage, FeedQuery,
-    MAX_PAGE_ENTRIES, ProvenFeedPage, StaleCursorError, paths,
+    BINARY_CONTENT_TYPE, ClaimRequest, Cursor, ErrorCode, FeedCursor, FeedEntry, FeedPage,
+    FeedQuery, MAX_PAGE_ENTRIES, ProvenFeedPage, StaleCursorError, paths,
 };
 use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{
@@ -202,7 +202,16 @@ impl Feed {
         self.check_cursor().await?;
         let page = match self.find_proven_feed() {
             Some(participant) => self.read_proven_entries(participant, should_wait).await,
-            None => self.read_merged_entries(should_wait).await,
+            None => match self.read_merged_entries(should_wait).await {
+                // The client did not know the incarnation that its request should have named.
+                Err(error)
+                    if !self.is_resumable && error.code() == Some(ErrorCode::ChainReplaced) =>
+                {
+                    Box::pin(self.client.update_restart_history()).await?;
+                    Box::pin(self.read_merged_entries(should_wait)).await
+                }
+                result => result,
+            },
         };
         // The page can have revealed a restart below a cursor that the client has not reached.
         self.check_cursor().await?;

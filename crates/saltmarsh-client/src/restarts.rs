@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltmarsh_api::{ErrorCode, paths};
@@ -27,6 +27,8 @@ use crate::{Client, ClientError, Request, Response};
 pub(crate) const MAX_CHECK_AGE: Duration = Duration::from_secs(5);
 /// The pause after a round in which too few validators answered.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The time that one sender of a history gets for its transitions before the next one is asked too.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A time by both clocks, because the monotonic one stops while the machine is suspended.
 #[derive(Debug, Clone, Copy)]
@@ -74,11 +76,10 @@ impl RestartChecks {
     }
 }
 
-/// One validator's unverified history. Release 0.4.0 has no such route, and no `response`.
+/// One validator's unverified history.
 struct Answer {
     endpoint: Arc<Endpoint>,
     history: RestartHistory,
-    response: Option<Response>,
 }
 
 /// It uses the interactive lane, so that it opens no second connection to a validator.
@@ -98,37 +99,35 @@ fn lacks_route(error: &ClientError) -> bool {
 }
 
 async fn request_history(endpoint: Arc<Endpoint>) -> Result<Answer, ClientError> {
-    let response = match endpoint.send_request(&build_history_request()).await {
-        Err(error) if lacks_route(&error) => None,
-        result => Some(result?),
+    let history = match endpoint.send_request(&build_history_request()).await {
+        Err(error) if lacks_route(&error) => RestartHistory::default(),
+        result => result?.decode_body()?,
     };
-    Answer::new(endpoint, response)
+    Ok(Answer { endpoint, history })
 }
 
 impl Answer {
-    fn new(endpoint: Arc<Endpoint>, response: Option<Response>) -> Result<Self, ClientError> {
-        let history = response.as_ref().map(Response::decode_body).transpose()?;
-        Ok(Self {
-            endpoint,
-            history: history.unwrap_or_default(),
-            response,
-        })
+    fn is_included_in(&self, history: &RestartHistory) -> bool {
+        history.records().starts_with(self.history.records())
     }
-}
 
-fn check_extension(
-    history: &RestartHistory,
-    known: &RestartHistory,
-    response: &Response,
-) -> Result<(), ClientError> {
-    match history.extends(known) {
-        true => Ok(()),
-        false => Err(response.build_error(format!(
-            "its restart records end in incarnation {}, which competes with {}; \
-             follow \"Restart records\" in docs/operators/recovery.md",
-            history.get_incarnation(),
-            known.get_incarnation()
-        ))),
+    fn build_error(&self, reason: impl ToString) -> ClientError {
+        ClientError::InvalidResponse {
+            validator: self.endpoint.validator,
+            reason: reason.to_string(),
+        }
+    }
+
+    fn check_extension(&self, known: &RestartHistory) -> Result<(), ClientError> {
+        match self.history.extends(known) {
+            true => Ok(()),
+            false => Err(self.build_error(format!(
+                "its restart records end in incarnation {}, which competes with {}; \
+                 follow \"Restart records\" in docs/operators/recovery.md",
+                self.history.get_incarnation(),
+                known.get_incarnation()
+            ))),
+        }
     }
 }
 
@@ -146,9 +145,12 @@ impl Client {
     pub async fn update_restart_history(&self) -> Result<(), ClientError> {
         if !self.shared.options.verify_proofs || self.pinned_validator.is_some() {
             let request = build_history_request();
-            let adopt_records = |response| async move {
+            let adopt_records = |response: Response| async move {
                 let endpoint = self.find_source_endpoint(&response)?;
-                let answer = Answer::new(endpoint, Some(response))?;
+                let answer = Answer {
+                    endpoint,
+                    history: response.decode_body()?,
+                };
                 self.adopt_answer(&answer, true).await
             };
             let read = self.execute_read(&request, ReadPolicy::default(), adopt_records);
@@ -270,12 +272,11 @@ impl Client {
     /// nothing that the client has, so it then adopts them only from a server that `is_trusted`.
     async fn adopt_answer(&self, answer: &Answer, is_trusted: bool) -> Result<(), ClientError> {
         let (history, known) = (&answer.history, self.get_restart_history());
-        let is_new = !known.records().starts_with(history.records());
-        let Some(response) = answer.response.as_ref().filter(|_| is_new) else {
+        if answer.is_included_in(&known) {
             return Ok(());
-        };
-        let chain = self.verify_signers(answer, response).await?;
-        check_extension(history, &known, response)?;
+        }
+        let chain = self.verify_signers(answer).await?;
+        answer.check_extension(&known)?;
         if let Err(error) = history.verify(&chain, &self.validator_set()) {
             if !self.shared.finality.has_reversed_block(history) {
                 if is_trusted || !self.can_outvote_faults() {
@@ -285,7 +286,7 @@ impl Client {
             }
             self.check_restarts(RequestTime::now()).await?;
             if !(self.get_restart_history().records()).starts_with(history.records()) {
-                return Err(response.build_error(error));
+                return Err(answer.build_error(error));
             }
         }
         self.add_restart_history(history);
@@ -319,23 +320,42 @@ impl Client {
         let quorum = self.validator_set().quorum();
         let (mut answers, mut last_error) = self.collect_answers(quorum, round_timeout).await;
         answers.sort_by_key(|answer| Reverse(answer.history.records().len()));
-        let (mut latest, mut valid_count) = (known.clone(), 0);
-        for answer in &answers {
-            if let Some(response) = &answer.response
-                && !latest.records().starts_with(answer.history.records())
+        let mut groups: Vec<Vec<&Answer>> = Vec::new();
+        for answer in answers
+            .iter()
+            .filter(|answer| !answer.is_included_in(known))
+        {
+            let records = answer.history.records();
+            match groups
+                .iter_mut()
+                .find(|group| group[0].history.records() == records)
             {
-                if let Err(error) = self.verify_answer(answer, response, &answers).await {
-                    last_error = Some(error);
-                    continue;
-                }
-                check_extension(&answer.history, &latest, response)?;
-                latest = answer.history.clone();
-                // It also applies if too few validators answer to exclude a later record.
-                self.add_restart_history(&latest);
+                Some(group) => group.push(answer),
+                None => groups.push(vec![answer]),
             }
-            valid_count += usize::from(self.counts_answer(answer));
         }
-        let (actual, required) = (valid_count, self.get_confirmation_count());
+        let mut latest = known.clone();
+        for result in join_all(groups.iter().map(|group| self.verify_group(group))).await {
+            let result = match result {
+                Ok((answer, _)) if answer.is_included_in(&latest) => continue,
+                Ok((answer, chain)) => {
+                    let result = self.exclude_retired_signers(answer, &chain, &answers);
+                    result.await.map(|()| answer)
+                }
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(answer) => {
+                    answer.check_extension(&latest)?;
+                    latest = answer.history.clone();
+                    // It also applies if too few validators answer to exclude a later record.
+                    self.add_restart_history(&latest);
+                }
+                Err(error) => last_error = Some(error),
+            }
+        }
+        answers.retain(|answer| answer.is_included_in(&latest) && self.counts_answer(answer));
+        let (actual, required) = (answers.len(), self.get_confirmation_count());
         let build_error = || last_error.unwrap_or(ClientError::Unconfirmed { actual, required });
         Ok((latest, (actual < required).then(build_error)))
     }
@@ -345,17 +365,38 @@ impl Client {
         !self.is_untrusted_follower(answer.endpoint.validator)
     }
 
-    /// Checks the signatures of `answer`, and that retired keys alone cannot have made it.
-    async fn verify_answer(
+    /// Returns one of `group`, which have the same records, whose signatures are valid, with its transitions.
+    /// A sender can withhold those, so the others start in turn. If all can be faulty, the wait is short.
+    async fn verify_group<'a>(
+        &self,
+        group: &[&'a Answer],
+    ) -> Result<(&'a Answer, TransitionChain), ClientError> {
+        let attempts = group.iter().zip(0..).map(|(&answer, index)| {
+            Box::pin(async move {
+                sleep(VERIFICATION_INTERVAL * index).await;
+                Ok((answer, self.verify_signers(answer).await?))
+            })
+        });
+        let limit = match group.len() >= self.get_confirmation_count() {
+            true => self.shared.options.read_timeout,
+            false => GRACE_PERIOD,
+        };
+        match timeout(limit, select_ok(attempts)).await {
+            Ok(result) => result.map(|(verified, _)| verified),
+            Err(_) => {
+                Err(group[0].build_error("it did not send the transitions that verify its records"))
+            }
+        }
+    }
+
+    /// Checks that retired keys alone cannot have made `answer`, whose signers `chain` leads to.
+    async fn exclude_retired_signers(
         &self,
         answer: &Answer,
-        response: &Response,
+        chain: &TransitionChain,
         answers: &[Answer],
     ) -> Result<(), ClientError> {
-        let (history, chain) = (
-            &answer.history,
-            self.verify_signers(answer, response).await?,
-        );
+        let history = &answer.history;
         let is_confirmed = |answers: &[Answer]| {
             let counted = answers.iter().filter(|other| self.counts_answer(other));
             let records = counted.map(|other| other.history.records());
@@ -379,13 +420,13 @@ impl Client {
             join_all(answers.iter().map(follow_transitions)),
         )
         .await;
-        let Err(error) = history.verify(&chain, &self.validator_set()) else {
+        let Err(error) = history.verify(chain, &self.validator_set()) else {
             return Ok(());
         };
         // The signers of a true record can be slower than the first quorum.
         match is_confirmed(&self.collect_answers(usize::MAX, GRACE_PERIOD).await.0) {
             true => Ok(()),
-            false => Err(response.build_error(error)),
+            false => Err(answer.build_error(error)),
         }
     }
 
@@ -423,28 +464,20 @@ impl Client {
 
     /// Returns transitions that verify the history of `answer`. This client's own can be those of the
     /// reversed chain, in which case the sender supplies others.
-    async fn verify_signers(
-        &self,
-        answer: &Answer,
-        response: &Response,
-    ) -> Result<TransitionChain, ClientError> {
+    async fn verify_signers(&self, answer: &Answer) -> Result<TransitionChain, ClientError> {
         let (history, trusted) = (&answer.history, self.genesis().validator_set());
         let own_chain = self.shared.finality.get_chain();
         if history.verify(&own_chain, trusted).is_ok() {
             return Ok(own_chain);
         }
         let mut chain = TransitionChain::new(self.genesis().clone());
-        let read_timeout = self.shared.options.read_timeout;
         while chain.latest_validator_set().epoch() < history.signer_epoch() {
             let epoch = chain.latest_validator_set().epoch();
             let request = build_transition_request(epoch);
-            let result = timeout(read_timeout, answer.endpoint.send_request(&request));
-            let transition = result.await.map_err(|_| {
-                response.build_error(format!("it did not send the transition of epoch {epoch}"))
-            })??;
-            (chain.push(transition.decode_body()?)).map_err(|error| response.build_error(error))?;
+            let transition = answer.endpoint.send_request(&request).await?;
+            (chain.push(transition.decode_body()?)).map_err(|error| answer.build_error(error))?;
         }
-        (history.verify(&chain, trusted)).map_err(|error| response.build_error(error))?;
+        (history.verify(&chain, trusted)).map_err(|error| answer.build_error(error))?;
         Ok(chain)
     }
 }

@@ -102,3 +102,41 @@ async fn client_on_a_reversed_chain_verifies_a_record_with_the_transitions_of_it
         assert_eq!(fetched.unwrap(), history);
     }
 }
+
+#[tokio::test]
+async fn validator_that_withholds_the_transitions_of_its_record_blocks_no_feed() {
+    // The farthest validator is not in the first quorum.
+    let fixture = Fixture::start_with(&[0, 0, 0, 100], |options| {
+        options.read_timeout = std::time::Duration::from_secs(15);
+    })
+    .await;
+    let (network, empty) = (&fixture.network, RestartHistory::default());
+    let mut other = network.ledger.state().chain.fork_at(0);
+    other.append_validator_change(&build_key_rotation(other.validators(), ValidatorId(0), 1));
+    let record = build_restart_record(&empty, &other.append_block(vec![], vec![]).header);
+    let history = certify_restart(&empty, record, other.validators());
+    set_histories(
+        network,
+        [Some(&history), Some(&empty), Some(&empty), Some(&empty)],
+    );
+    network.set_behavior([0], Behavior::IgnoreTransitionRequests);
+    let mut feed = fixture.client.open_feed(Default::default());
+    feed.next_page(false).await.unwrap();
+}
+
+#[tokio::test]
+async fn feed_of_one_server_ignores_an_unsigned_record() {
+    let fixture = Fixture::start_with(&[0; 4], |options| options.endpoints.truncate(1)).await;
+    let (network, empty) = (&fixture.network, RestartHistory::default());
+    let (_, execution) = fixture.settle_amounts(&[1]).await;
+    let mut encoding = add_restart(network, &empty, 1).to_bytes();
+    *encoding.iter_mut().nth_back(100).unwrap() ^= 1;
+    let forged = RestartHistory::from_bytes(encoding).unwrap();
+    set_histories(network, [Some(&forged); 4]);
+    let position = saltmarsh_client::Cursor::from_height(execution.height.next());
+    let mut feed = fixture.client.open_feed(saltmarsh_client::FeedOptions {
+        cursor: position.into(),
+        ..Default::default()
+    });
+    feed.check_cursor().await.unwrap();
+}

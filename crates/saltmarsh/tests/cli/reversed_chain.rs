@@ -379,6 +379,17 @@ async fn feed_routes_refuse_a_cursor_of_a_reversed_chain() {
             "{text}"
         );
     }
+    // A client of release 0.4.0 sends no tag, and reads binary pages.
+    let target = format!("{url}{}?cursor={}", api::paths::FEED, receipt.cursor.next());
+    let request = hyper::Request::get(target)
+        .header("authorization", format!("Bearer {}", token.trim()))
+        .header("accept", api::BINARY_CONTENT_TYPE)
+        .body(http_body_util::Empty::<bytes::Bytes>::new());
+    let executor = hyper_util::rt::TokioExecutor::new();
+    let client = hyper_util::client::legacy::Client::builder(executor).build_http();
+    let response = client.request(request.unwrap()).await.unwrap();
+    assert_eq!(response.status(), 409);
+
     let mut cursor = format!("{restart_height}:0");
     for receipt in receipts {
         let (_, text) = fetch_text(api::paths::FEED, cursor).await;

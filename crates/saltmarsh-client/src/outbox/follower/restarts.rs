@@ -91,8 +91,10 @@ impl Follower {
         let anchors = Vec::from_iter(restarts.records().last().map(Anchor::from));
         let mut comparison = Comparison::default();
         match comparison.add_anchors(&self.client, anchors).await {
-            // One validator cannot cause this error.
-            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {}
+            // The client has checked the views of its certificates against the record.
+            Err(error)
+                if error.code() == Some(ErrorCode::HistoryPruned)
+                    || error.is_history_unavailable() => {}
             result => result?,
         }
         if let Some(anchor) = comparison.reversed.first() {

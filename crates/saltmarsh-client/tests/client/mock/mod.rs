@@ -113,6 +113,8 @@ pub enum Behavior {
     /// Signs the address of genesis with the key of genesis, and states epoch 0.
     SignGenesisAddress,
     WithholdTransitions,
+    /// Never answers a request for a transition.
+    IgnoreTransitionRequests,
     /// Proves no block by its height, as if all headers were in an unavailable archive.
     LoseArchive,
     /// Knows only genesis, but has the keys of the latest epoch too.

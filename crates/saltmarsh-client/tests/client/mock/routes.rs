@@ -646,6 +646,9 @@ async fn get_finalization(validator: Validator, Path(block): Path<BlockSelector>
 }
 
 async fn get_transition(validator: Validator, Path(epoch): Path<usize>) -> Response {
+    if validator.get_behavior() == Behavior::IgnoreTransitionRequests {
+        return pending().await;
+    }
     let (own_chain, state) = (validator.transitions.lock(), validator.ledger.state());
     let chain = own_chain.as_ref().unwrap_or(&state.chain.transitions);
     match chain.transitions().get(epoch) {

@@ -176,11 +176,8 @@ impl Consumer {
         let reader = context.wait_for_height(query.min_height).await?;
         authorize_filter(&reader, &query)?;
         let cursor = query.cursor.unwrap_or_default();
-        // A proven page has no field for the incarnation. Its reader compares the restart records itself.
-        if !matches!(format, PageFormat::Proven) {
-            (cursor.check_chain(&reader.block_store().restart_history()))
-                .map_err(|error| ApiError::new(ErrorCode::ChainReplaced, error))?;
-        }
+        (cursor.check_chain(&reader.block_store().restart_history()))
+            .map_err(|error| ApiError::new(ErrorCode::ChainReplaced, error))?;
         Ok(Self {
             _permit: context.reserve_units(&context.api.scans, 1)?,
             context,

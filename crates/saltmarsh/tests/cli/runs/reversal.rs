@@ -11,7 +11,7 @@ use crate::sdk::load_participant;
 async fn reports_no_row_as_paid_once_its_client_has_seen_the_reversal() {
     let (mut network, _) = prepare_reversal().await;
     let (bank, format) = (load_participant(&network, 0), FormatOptions::default());
-    let contents = bytes::Bytes::from("payer,payee,amount,reference\n0,250,1.00,invoice-1\n");
+    let contents = bytes::Bytes::from("payer,payee,amount\n0,250,1.00\n");
     let file = parse_payment_file(&contents, &format, &bank, |_, _| {});
     let file = file.await.unwrap();
     let outbox_options = OutboxOptions {
