@@ -253,6 +253,10 @@ pub struct IdentityResponse {
     /// The epoch of the latest validator set whose members the process accepted as peers at its start.
     #[serde(default)]
     pub initial_peer_epoch: Option<Epoch>,
+    /// Whether the stored chain has admitted this validator. If the current one has not, a restart has
+    /// reversed that admission, and the validator will lose its WAL.
+    #[serde(default)]
+    pub was_admitted: bool,
     /// Present if the request has a `nonce`, and the validator is a member and has its transport key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address_proof: Option<AddressProof>,

@@ -3,7 +3,8 @@
 use saltmarsh_ledger::InvalidBlock;
 use saltmarsh_storage::{RestartConfig, StorageError};
 use saltmarsh_types::{
-    DecodeError, Digest, Epoch, Height, RestartHistory, UnsupportedProtocol, ValidatorSet, View,
+    DecodeError, Digest, Epoch, Height, Incarnation, RestartHistory, UnsupportedProtocol,
+    ValidatorSet, View,
 };
 
 use crate::Fork;
@@ -51,6 +52,14 @@ pub enum EngineError {
         .0.history.get_incarnation()
     )]
     LaterIncarnation(Box<LaterIncarnation>),
+    #[error(
+        "validators {peer_ids:?} state a restart into incarnation {incarnation}, which reverses the keys or members that this validator knows; \
+         ask their operators, and follow \"Restart records\" in docs/operators/recovery.md"
+    )]
+    DisputedRestart {
+        incarnation: Incarnation,
+        peer_ids: Vec<u32>,
+    },
     #[error("a WAL record with a valid checksum does not decode: {0}")]
     UnreadableRecord(DecodeError),
     #[error("the finalized block at height {height} does not execute on the local state: {cause}")]

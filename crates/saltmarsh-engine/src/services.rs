@@ -38,6 +38,9 @@ pub struct Services {
     /// The latest recovery nonce of each peer, which identifies its process.
     pub(crate) peer_process_ids: Mutex<ProcessIds>,
     pub(crate) is_incarnation_confirmed: AtomicBool,
+    /// Whether a peer of another incarnation is connected.
+    pub(crate) has_foreign_peers: AtomicBool,
+    pub(crate) has_fork_evidence: AtomicBool,
     pub(crate) is_serving: AtomicBool,
     pub(crate) may_regain_pruned_history: AtomicBool,
     pub(crate) has_connected_quorum: AtomicBool,
@@ -50,7 +53,12 @@ impl Services {
     /// Whether clients may see any height or state. It is false during recovery (R3, R4), and while
     /// catch-up has stored blocks without a finalization that covers them (D2).
     pub fn is_serving(&self) -> bool {
-        self.is_serving.load(Ordering::Acquire)
+        self.is_serving.load(Ordering::Acquire) && !self.has_fork_evidence()
+    }
+
+    /// Whether a certified chain contradicts the stored one. Nothing is served from then on.
+    pub fn has_fork_evidence(&self) -> bool {
+        self.has_fork_evidence.load(Ordering::Acquire)
     }
 
     pub(crate) fn set_serving(&self, is_serving: bool) {

@@ -73,7 +73,9 @@ impl NodeError {
             | Self::Genesis(_)
             | Self::Duplicate { .. }
             | Self::Engine(
-                EngineError::ForeignVote { .. } | EngineError::UnfinishedRestart { .. },
+                EngineError::DisputedRestart { .. }
+                | EngineError::ForeignVote { .. }
+                | EngineError::UnfinishedRestart { .. },
             )
             | Self::Storage(
                 StorageError::Locked { .. }

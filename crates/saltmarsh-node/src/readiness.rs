@@ -50,6 +50,10 @@ impl NodeState {
 
     /// Returns the state and the reason of a node that has no snapshot. It names no height.
     pub fn describe_recovery(&self) -> (Readiness, String) {
+        if self.services.has_fork_evidence() {
+            let reason = "a certified chain contradicts the stored one; waiting for peers to show whether a restart explains it";
+            return (Readiness::Recovering, reason.to_owned());
+        }
         if let Some(report) = self.get_follower_report() {
             return self.describe_follower_recovery(&report);
         }

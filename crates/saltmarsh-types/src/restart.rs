@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{write_bytes, write_list};
 use crate::{
     Decode, DecodeError, Encode, Epoch, Header, Height, Incarnation, MAX_VALIDATORS,
-    PinnedCheckpoint, Reader, TransitionChain, ValidatorIndex, ValidatorSet, View,
+    PinnedCheckpoint, Reader, TransitionChain, Validator, ValidatorIndex, ValidatorSet, View,
     define_format_version,
 };
 
@@ -322,15 +322,22 @@ impl RestartHistory {
         signatures.try_for_each(|signed| latest.verify_signature(validators, signed))
     }
 
+    /// Returns the members of `validators`, the set of [`Self::signer_epoch`], that have signed.
+    pub fn list_signers<'a>(
+        &self,
+        validators: &'a ValidatorSet,
+    ) -> impl Iterator<Item = &'a Validator> {
+        let signatures = self.signatures.iter();
+        signatures.filter_map(|signed| validators.get_member(signed.signer))
+    }
+
     /// Checks that more than f voting keys of `trusted` are among the signers, whose set is `validators`.
     pub fn check_signer_overlap(
         &self,
         validators: &ValidatorSet,
         trusted: &ValidatorSet,
     ) -> Result<(), RestartRecordError> {
-        let signatures = self.signatures.iter();
-        let signers =
-            Vec::from_iter(signatures.filter_map(|signed| validators.get_member(signed.signer)));
+        let signers = Vec::from_iter(self.list_signers(validators));
         let members = trusted.members().iter();
         let member_count = members
             .filter(|member| {

@@ -85,6 +85,8 @@ impl ChainStores {
             relay_channel: Default::default(),
             peer_process_ids: Default::default(),
             is_incarnation_confirmed: false.into(),
+            has_foreign_peers: false.into(),
+            has_fork_evidence: false.into(),
             is_serving: false.into(),
             may_regain_pruned_history: own_id.is_some().into(),
             has_connected_quorum: Default::default(),

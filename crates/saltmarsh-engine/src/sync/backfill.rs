@@ -179,7 +179,9 @@ impl Backfill {
     ) -> Result<()> {
         self.publish_pruned_state(step, requester)?;
         // The validator cannot vote without these blocks, so no rate limit applies.
-        if let Some(heights) = step.find_replay_gap() {
+        let pruned_heights =
+            (step.is_replay_pruned()?).then(|| step.ledger_height.next()..=step.tip.height);
+        if let Some(heights) = pruned_heights.or_else(|| step.find_replay_gap()) {
             (self.received_bytes, self.window) = (TokenBucket::default(), None);
             return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
         }

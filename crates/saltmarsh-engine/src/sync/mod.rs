@@ -10,6 +10,7 @@ mod budget;
 mod catch_up;
 mod config;
 mod conflicts;
+mod disputed_restarts;
 mod download_rate;
 mod following;
 mod fork_probe;
@@ -26,6 +27,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
@@ -75,6 +77,8 @@ pub struct SyncProgress {
     pub downloaded_bytes: u64,
     pub served_bytes: u64,
     pub suspension_count: u64,
+    /// Whether a peer states a restart that the removed validators may confirm.
+    pub has_disputed_restart: bool,
     /// The source from which a follower gets new blocks.
     pub subscribed_source: Option<ValidatorId>,
 }
@@ -273,6 +277,13 @@ impl Synchronizer {
     /// Lists the connected peers of other incarnations. They are asked for their restart records.
     pub fn set_foreign_peers(&mut self, peers: impl IntoIterator<Item = ValidatorId>) {
         self.restart_exchange.set_peers(peers);
+        let has_peers = self.restart_exchange.has_peers();
+        (self.services.has_foreign_peers).store(has_peers, Ordering::Release);
+    }
+
+    /// Reports the number of a follower's configured sources.
+    pub fn set_source_count(&mut self, source_count: usize) {
+        self.conflicts.source_count = source_count;
     }
 
     /// Reports the rate that the link has to spare beyond `upload_bytes_per_second`.
@@ -308,13 +319,18 @@ impl Synchronizer {
         }
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
+        self.restart_exchange.step(&mut step)?;
+        self.progress.has_disputed_restart = self.restart_exchange.has_disputed_restart();
+        if services.has_fork_evidence() {
+            self.conflicts.check_fork(&self.config, &step)?;
+            return Ok(step.output);
+        }
         if !self.catch_up.is_disk_full {
             self.import_received_blocks(now, &mut step)?;
         }
         self.requester.expire_requests(&step);
         (self.requester.download_rate).update_range_bytes(step.now, step.claims.len());
         self.requester.retransmit_requests(&mut step);
-        self.restart_exchange.step(&mut step)?;
         self.conflicts
             .request_proofs(&self.config, &mut step, &mut self.requester);
         self.catch_up.step(&mut step, &mut self.requester)?;

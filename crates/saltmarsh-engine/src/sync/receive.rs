@@ -41,7 +41,7 @@ impl Synchronizer {
         peer: ValidatorId,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
-        if self.suspensions.contains_key(&peer) {
+        if self.suspensions.contains_key(&peer) || self.services.has_fork_evidence() {
             return Ok(());
         }
         if let Some(subscription) = &mut self.subscription
@@ -113,7 +113,8 @@ impl Synchronizer {
         }
         let finalization = match &verified {
             _ if purpose == Purpose::ForkProof => {
-                return self.conflicts.confirm_conflict(peer).map(Ok);
+                (self.conflicts).confirm_conflict(now.monotonic, &self.services, peer);
+                return Ok(Ok(()));
             }
             Verified::Finalization(finalization, _) => Some(finalization),
             _ if purpose == Purpose::ForkProbe => self.fork_probe.finalization(),
@@ -167,7 +168,7 @@ impl Synchronizer {
             Err(EngineError::Forked(fork)) => {
                 let result =
                     (self.conflicts).add_conflict(now.monotonic, &self.services, peer, fork);
-                result.map(Some)
+                Ok(Some(result))
             }
             result => result.map(|()| None),
         }

@@ -1,9 +1,10 @@
 //! Downloads the restart records of peers of other incarnations, and verifies those that extend the own.
 //!
-//! One peer is asked at a time, in random order. Any peer can claim another incarnation, so a
-//! failure costs that peer nothing, and the next exchange waits for `lag_timeout`.
+//! Any peer can claim another incarnation, so a failure costs that peer nothing. An exchange starts
+//! every `lag_timeout`, with a random peer. Exchanges run concurrently, so a slow one delays no other.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
@@ -13,6 +14,7 @@ use saltmarsh_types::{
     ValidatorId, ValidatorSet,
 };
 
+use super::disputed_restarts::DisputedRestarts;
 use super::message::{Request, Response, SyncMessage};
 use super::{Step, SyncConfig};
 use crate::{EngineError, LaterIncarnation};
@@ -30,6 +32,11 @@ enum Failure {
         "its restart records compete with this validator's; follow \"Restart records\" in docs/operators/recovery.md"
     )]
     Competing,
+    #[error("{cause}")]
+    Disputed {
+        cause: RestartRecordError,
+        restart: Box<LaterIncarnation>,
+    },
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
@@ -47,7 +54,6 @@ struct Candidate {
 }
 
 struct Exchange {
-    peer: ValidatorId,
     request_id: u64,
     sent_at: Duration,
     response: Option<Response>,
@@ -59,7 +65,8 @@ pub(super) struct RestartExchange {
     random: ChaCha8Rng,
     /// The connected peers of other incarnations, each with the time from which it may be asked.
     peers: BTreeMap<ValidatorId, Duration>,
-    exchange: Option<Exchange>,
+    exchanges: BTreeMap<ValidatorId, Exchange>,
+    disputed: DisputedRestarts,
     next_start_at: Duration,
 }
 
@@ -69,7 +76,8 @@ impl RestartExchange {
             config,
             random: ChaCha8Rng::seed_from_u64(!seed),
             peers: BTreeMap::new(),
-            exchange: None,
+            exchanges: BTreeMap::new(),
+            disputed: DisputedRestarts::default(),
             next_start_at: Duration::ZERO,
         }
     }
@@ -77,27 +85,47 @@ impl RestartExchange {
     pub fn set_peers(&mut self, peers: impl IntoIterator<Item = ValidatorId>) {
         let get_entry = |peer| (peer, self.peers.get(&peer).copied().unwrap_or_default());
         self.peers = peers.into_iter().map(get_entry).collect();
+        (self.disputed).retain_peers(|peer| self.peers.contains_key(&peer));
+    }
+
+    pub fn has_peers(&self) -> bool {
+        !self.peers.is_empty()
+    }
+
+    /// Whether a connected peer states records that only keys which may be retired have signed.
+    pub fn has_disputed_restart(&self) -> bool {
+        !self.disputed.is_empty()
     }
 
     pub fn handle_response(&mut self, peer: ValidatorId, id: u64, response: Response) {
-        if let Some(exchange) = &mut self.exchange
-            && (exchange.peer, exchange.request_id) == (peer, id)
+        if let Some(exchange) = self.exchanges.get_mut(&peer)
+            && exchange.request_id == id
         {
             exchange.response.get_or_insert(response);
         }
     }
 
-    /// Fails with [`EngineError::LaterIncarnation`] once newer records are verified.
+    /// Fails with [`EngineError::LaterIncarnation`] once newer records are verified, and with
+    /// [`EngineError::DisputedRestart`] once enough peers state records that it cannot adopt.
     pub fn step(&mut self, step: &mut Step) -> Result<(), EngineError> {
-        let Some(mut exchange) = self.exchange.take() else {
-            self.start_exchange(step);
-            return Ok(());
-        };
-        let peer = exchange.peer;
+        for (peer, exchange) in mem::take(&mut self.exchanges) {
+            self.continue_exchange(step, peer, exchange)?;
+        }
+        self.disputed.check_evidence(step)?;
+        self.start_exchanges(step);
+        Ok(())
+    }
+
+    fn continue_exchange(
+        &mut self,
+        step: &mut Step,
+        peer: ValidatorId,
+        mut exchange: Exchange,
+    ) -> Result<(), EngineError> {
         let is_expected = self.peers.contains_key(&peer)
             && step.now < exchange.sent_at + self.config.request_timeout;
         if exchange.response.is_none() && is_expected {
-            self.exchange = Some(exchange);
+            self.exchanges.insert(peer, exchange);
             return Ok(());
         }
         step.output.read_grants.push((peer, 0));
@@ -118,24 +146,33 @@ impl RestartExchange {
             }
             Ok(candidate) => match candidate.verify(&step.latest_validators) {
                 Ok(later) => return Err(EngineError::LaterIncarnation(Box::new(later))),
-                Err(cause) => cause.into(),
+                Err(failure) => failure,
             },
             Err(failure) => failure,
         };
         if !matches!(failure, Failure::Outdated | Failure::Unavailable) {
             tracing::warn!(peer = peer.0, cause = %failure, "refusing the incarnation of a peer");
         }
-        self.next_start_at = step.now + self.config.lag_timeout;
+        if let Failure::Disputed { restart, .. } = failure {
+            self.disputed.insert_restart(peer, &restart);
+        }
         Ok(())
     }
 
-    fn start_exchange(&mut self, step: &mut Step) {
-        let due_peers = self.peers.iter().filter(|entry| *entry.1 <= step.now);
-        let due_peers = Vec::from_iter(due_peers.map(|entry| *entry.0));
-        if step.now >= self.next_start_at && !due_peers.is_empty() {
-            let peer = due_peers[self.random.next_u32() as usize % due_peers.len()];
+    /// A disputed restart needs the answers of many peers, so it makes all of them due at once.
+    fn start_exchanges(&mut self, step: &mut Step) {
+        let due_peers = self
+            .peers
+            .iter()
+            .filter(|&(peer, &due_at)| due_at <= step.now && !self.exchanges.contains_key(peer));
+        let mut due_peers = Vec::from_iter(due_peers.map(|entry| *entry.0));
+        while !due_peers.is_empty()
+            && (step.now >= self.next_start_at || self.has_disputed_restart())
+        {
+            let peer = due_peers.swap_remove(self.random.next_u32() as usize % due_peers.len());
             self.peers
                 .insert(peer, step.now + self.config.request_timeout);
+            self.next_start_at = step.now + self.config.lag_timeout;
             self.send_request(step, peer, None);
         }
     }
@@ -151,13 +188,13 @@ impl RestartExchange {
         step.output
             .messages
             .push((peer, SyncMessage::Request { id, request }));
-        self.exchange = Some(Exchange {
-            peer,
+        let exchange = Exchange {
             request_id: id,
             sent_at: step.now,
             response: None,
             candidate,
-        });
+        };
+        self.exchanges.insert(peer, exchange);
     }
 }
 
@@ -197,15 +234,22 @@ impl Candidate {
     }
 
     /// `trusted` is the latest own set. Keys that it has retired must not reverse the own chain.
-    fn verify(self, trusted: &ValidatorSet) -> Result<LaterIncarnation, RestartRecordError> {
+    fn verify(self, trusted: &ValidatorSet) -> Result<LaterIncarnation, Failure> {
         self.history.verify_signatures(&self.validators)?;
-        if !self.set_digests.contains(&trusted.digest()) {
-            self.history
-                .check_signer_overlap(&self.validators, trusted)?;
-        }
-        Ok(LaterIncarnation {
+        let overlap = match self.set_digests.contains(&trusted.digest()) {
+            true => Ok(()),
+            false => self.history.check_signer_overlap(&self.validators, trusted),
+        };
+        let restart = LaterIncarnation {
             history: self.history,
             signers: self.validators,
-        })
+        };
+        match overlap {
+            Ok(()) => Ok(restart),
+            Err(cause) => Err(Failure::Disputed {
+                cause,
+                restart: Box::new(restart),
+            }),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Passing the effects of a consensus step to the WAL, the chain, the relay and the peers.
 
 use saltmarsh_consensus::{
-    Consensus, Effects, Recipient, UnsyncedEffects, ValidatedBlock, VoteHistory,
+    Body, Consensus, Effects, Recipient, UnsyncedEffects, ValidatedBlock, VoteHistory,
 };
 use saltmarsh_ledger::ObservedBlock;
 use saltmarsh_types::{ValidatorId, ValidatorIndex};
@@ -78,7 +78,13 @@ impl Voter {
         for finalized in effects.finalized {
             chain.finalize_blocks(&finalized.digests, finalized.finalization)?;
         }
+        // The requests of a lost validator announce its process, which a restart's reports must list.
+        let is_delayed =
+            self.vote_history == VoteHistory::Unconfirmed && self.startup_delay.is_active(chain);
         for (recipient, message) in effects.messages {
+            if is_delayed && matches!(message.body, Body::RecoveryRequest { .. }) {
+                continue;
+            }
             let destination = match recipient {
                 Recipient::All => Destination::All,
                 Recipient::Peer(index) => Destination::Peer(get_id(chain, index)),

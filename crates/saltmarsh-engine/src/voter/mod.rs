@@ -5,6 +5,7 @@ mod epoch;
 mod import;
 mod log;
 mod log_writer;
+mod startup_delay;
 mod ticket_secrets;
 mod unsynced;
 
@@ -18,6 +19,7 @@ use saltmarsh_types::{Certificate, DecodeError, Epoch, Height, ValidatorId, Vali
 
 pub(crate) use self::log::{ScannedVoteLog, VoteLog, select_wal_policy};
 pub use self::log_writer::{CompletedSync, LogWriter};
+use self::startup_delay::StartupDelay;
 use self::unsynced::UnsyncedSteps;
 use crate::{
     Chain, EngineConfig, EngineError, LedgerApplication, Now, StepOutput, VotingKeyLookup,
@@ -43,6 +45,7 @@ pub(crate) struct Voter {
     own_id: ValidatorId,
     find_voting_key: VotingKeyLookup,
     recovery_nonce: u128,
+    startup_delay: StartupDelay,
     log: VoteLog,
     /// They are all of the current epoch.
     unsynced_steps: UnsyncedSteps,
@@ -71,6 +74,7 @@ impl Voter {
             own_id: config.own_id,
             find_voting_key: config.find_voting_key.clone(),
             recovery_nonce,
+            startup_delay: StartupDelay::default(),
             file_system,
             consensus: Err(Activity::AwaitingBlocks),
             next_start_attempt_at: now.monotonic,
@@ -108,6 +112,7 @@ impl Voter {
         peer: ValidatorId,
         message: Result<Message, DecodeError>,
     ) {
+        self.startup_delay.update_state(chain, now.monotonic);
         match message.as_ref().map(|message| &message.body) {
             Ok(Body::RecoveryRequest { nonce }) => {
                 chain
@@ -116,6 +121,9 @@ impl Voter {
                     .lock()
                     .0
                     .insert(peer, *nonce);
+                if self.startup_delay.is_active(chain) {
+                    return;
+                }
             }
             Ok(Body::Signatures(certificate)) if should_ignore_certificate(chain, certificate) => {
                 return;

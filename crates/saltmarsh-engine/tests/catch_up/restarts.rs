@@ -198,6 +198,47 @@ fn record_of_retired_keys_reverses_nothing() {
 }
 
 #[test]
+fn peers_that_never_answer_do_not_delay_the_adoption_of_a_record() {
+    for honest_peer in 1..4 {
+        let mut cluster = Cluster::new(4);
+        cluster.reverse_blocks(3);
+        cluster.response_filter =
+            Box::new(move |peer, _| (peer == honest_peer).then_some(Duration::ZERO));
+        cluster.start_node(SUBJECT);
+        let duration =
+            cluster.wait_until(|cluster| cluster.incarnations[SUBJECT] != Incarnation::FIRST);
+        assert!(duration < cluster.configs[SUBJECT].sync.request_timeout);
+    }
+}
+
+#[test]
+fn peer_that_conceals_a_restart_causes_no_exit_for_a_fork() {
+    let mut cluster = Cluster::new(4);
+    cluster.reverse_blocks(20);
+    cluster.finalize_blocks(4);
+    cluster.get_store(1).flush().unwrap();
+    (1..4).for_each(|index| cluster.crash_node(index));
+    cluster.disks[1]
+        .remove_file("blocks/restart-history")
+        .unwrap();
+    cluster.configs[1].restarts = Default::default();
+    // An honest peer would suspend the subject for its reversed finalization.
+    cluster.is_subject_silent = true;
+    [1, SUBJECT]
+        .into_iter()
+        .for_each(|index| cluster.start_node(index));
+    let deadline = cluster.elapsed + Duration::from_secs(30);
+    cluster.wait_until(|cluster| cluster.fork.is_some() || cluster.elapsed > deadline);
+    assert!(cluster.fork.is_none() && cluster.get_services(SUBJECT).has_fork_evidence());
+    cluster.is_subject_silent = false;
+    [2, 3]
+        .into_iter()
+        .for_each(|index| cluster.start_node(index));
+    cluster.wait_until(|cluster| cluster.incarnations[SUBJECT] != Incarnation::FIRST);
+    cluster.assert_complete_history();
+}
+
+#[test]
 fn competing_record_reverses_nothing() {
     let mut cluster = Cluster::new(4);
     cluster.reverse_blocks(3);

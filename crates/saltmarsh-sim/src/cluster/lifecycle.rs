@@ -86,6 +86,7 @@ impl Cluster {
         }
         let path = match &error {
             EngineError::ForeignVote { .. } if self.checker.may_have_foreign_votes(node) => None,
+            EngineError::DisputedRestart { .. } if self.checker.is_outdated(node) => None,
             // A test signs a restart block through `damage_disk`. No other vote may look like that.
             EngineError::UnfinishedRestart { digest }
                 if self

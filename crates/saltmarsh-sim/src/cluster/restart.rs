@@ -33,6 +33,11 @@ impl Cluster {
         remove_wal(&self.nodes[node].disk);
     }
 
+    /// Removes the restart records from the keys of the stopped `node`, as if no operator had copied them.
+    pub fn remove_restart_records(&mut self, node: NodeIndex) {
+        self.nodes[node].config.restarts = Default::default();
+    }
+
     fn open_stopped_validator(&self, node: NodeIndex) -> Result<StoppedValidator, RestartError> {
         let now = Now {
             monotonic: Duration::ZERO,

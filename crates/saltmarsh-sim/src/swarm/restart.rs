@@ -18,6 +18,12 @@ use crate::trace::trace;
 const MAX_REVERSED_DURATION: Duration = Duration::from_secs(4);
 /// The time in which validators with empty disks copy the survivors' history.
 const COPY_DURATION: Duration = Duration::from_secs(6);
+/// The changes that a restart can reverse.
+const CHANGES: [Fault; 3] = [
+    Fault::KeyRotation,
+    Fault::ValidatorAddition,
+    Fault::ValidatorRemoval,
+];
 
 impl Run {
     /// Runs up to two restarts from one backup in an eighth of the runs.
@@ -49,7 +55,8 @@ impl Run {
         let has_data_loss = self.random.random_ratio(3, 4);
         self.schedule_next_submission();
         if has_data_loss && self.random.random_ratio(1, 3) {
-            self.submit_validator_change(Fault::KeyRotation, signers[0]);
+            let change = *CHANGES.choose(&mut self.random).expect("there are changes");
+            self.submit_validator_change(change, signers[0]);
         }
         let duration = self.draw_delay(MAX_REVERSED_DURATION);
         self.run_for(duration)?;

@@ -693,3 +693,58 @@ fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
         "the validator adopted the reversed chain"
     );
 }
+
+/// Replaces validators 0 and 1 with 4 and 5, and restarts 0 to 2 from before that. No node runs.
+fn reverse_replacement() -> Cluster {
+    let mut cluster = Cluster::start_default(4);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(3));
+    let backup = cluster.copy_disk(0);
+    [4, 5]
+        .map(ValidatorId)
+        .into_iter()
+        .for_each(|id| _ = cluster.add_node(id));
+    cluster.start_all_nodes();
+    let removed_ids = [0, 1].map(ValidatorId);
+    let change =
+        build_membership_change(cluster.test_network().validators(), &removed_ids, 2, None);
+    let batch = change.build_batch(build_batch_id(cluster.get_true_unix_ms(), 0));
+    cluster.submit_batch(2, &batch.unwrap()).unwrap().unwrap();
+    cluster.wait_for_height(TIMEOUT, &[3, 4, 5], Height(20));
+    (0..3).for_each(|node| cluster.restore_backup(node, &backup));
+    cluster.restart_network(&[0, 1, 2]).unwrap().unwrap();
+    (3..6).for_each(|node| cluster.remove_restart_records(node));
+    cluster
+}
+
+/// The checker fails if one of them serves or votes.
+#[test]
+fn reversed_members_stop_although_they_reach_each_other_before_the_signers() {
+    let mut cluster = reverse_replacement();
+    for (signer, node) in (0..3).flat_map(|signer| (3..6).map(move |node| (signer, node))) {
+        cluster.set_link_delay(signer, node, Duration::from_secs(1));
+    }
+    cluster.start_all_nodes();
+    cluster.wait_until(TIMEOUT, |cluster| {
+        (3..6).all(|node| !cluster.is_running(node))
+    });
+    let error = cluster.get_exit_error(3).unwrap().to_string();
+    assert!(error.contains("state a restart"), "{error}");
+}
+
+/// Validator 2 has used the keys of the removed validators, or they have used its retired key.
+#[test]
+fn neither_one_member_nor_removed_validators_stop_the_others_with_retired_keys() {
+    for stating_nodes in [&[2][..], &[0, 1]] {
+        let mut cluster = reverse_replacement();
+        // The checker knows the restart, which these nodes cannot tell from a forged one.
+        (3..6).for_each(|node| cluster.mark_byzantine(node));
+        (stating_nodes.iter().copied().chain(3..6)).for_each(|node| cluster.start_node(node));
+        cluster.run_for(TIMEOUT);
+        let is_serving = |node| {
+            cluster
+                .get_services(node)
+                .is_some_and(|services| services.is_serving())
+        };
+        assert!((3..6).all(is_serving));
+    }
+}

@@ -47,6 +47,7 @@ pub(super) async fn get_identity(
         key_digests: Vec::new(),
         protocol_versions: VersionRange { min: 1, max: 1 },
         is_wal_lost: None,
+        was_admitted: true,
         initial_peer_epoch: None,
         address_proof: nonce
             .map(|nonce| AddressProof::sign(network_id, &nonce, set.epoch(), member, &key)),

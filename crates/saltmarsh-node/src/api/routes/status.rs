@@ -183,6 +183,8 @@ pub(super) async fn get_identity(
         .await?;
     let node = context.node();
     let monitor = node.monitor.lock().clone();
+    let state = node.services.ledger.get_state();
+    let next_validator_id = state.validator_set().fields().next_validator_id;
     Ok(Json(IdentityResponse {
         address_proof,
         network_id: *node.services.genesis.network_id(),
@@ -190,6 +192,7 @@ pub(super) async fn get_identity(
         key_digests: monitor.key_digests,
         is_wal_lost: Some(monitor.has_foreign_key || node.status.lock().is_wal_lost),
         initial_peer_epoch: Some(node.initial_peer_epoch),
+        was_admitted: node.follower.is_none() && node.own_id < next_validator_id,
         protocol_versions: VersionRange {
             min: ProtocolVersion::get_supported_range().start().0,
             max: ProtocolVersion::get_supported_range().end().0,

@@ -127,6 +127,10 @@ fn find_candidate_error(
         Some(MISSING_KEYS)
     } else if !supports_protocol(identity.protocol_versions, next) {
         Some(UNSUPPORTED_PROTOCOL)
+    } else if identity.was_admitted {
+        Some(
+            "has a chain whose admission of it a restart has reversed, so it will lose its WAL; to vote at once, it needs empty directories, `validator init` and a new descriptor",
+        )
     } else {
         match identity.is_wal_lost {
             Some(false) => None,
@@ -207,6 +211,7 @@ mod tests {
                 validator: candidate.id,
                 key_digests: list_keys(candidate).into(),
                 is_wal_lost: Some(false),
+                was_admitted: false,
                 initial_peer_epoch: Some(next.epoch()),
                 protocol_versions: VersionRange {
                     min: 1,
@@ -220,6 +225,7 @@ mod tests {
         assert!(
             find_voting_error(|identity| identity.network_id.0.0[0] ^= 1).contains("genesis_file")
         );
+        assert!(find_voting_error(|identity| identity.was_admitted = true).contains("reversed"));
         assert!(find_voting_error(|identity| identity.validator.0 += 1).contains("validator_id"));
         assert!(find_voting_error(|identity| identity.key_digests[0].0[0] ^= 1).contains("keys"));
         assert!(find_voting_error(|identity| identity.key_digests[1].0[0] ^= 1).contains("keys"));
