@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use saltmarsh_crypto::{PublicKey, SecretKey};
 use saltmarsh_ledger::MempoolLimits;
-use saltmarsh_storage::{BlockStoreConfig, RestartConfig, WalConfig};
+use saltmarsh_storage::{BlockStoreConfig, ObjectStore, RestartConfig, WalConfig};
 use saltmarsh_types::{Digest, Genesis, ValidatorId};
 
 use crate::ArchiverConfig;
@@ -33,6 +33,8 @@ pub struct EngineConfig {
     pub find_voting_key: VotingKeyLookup,
     /// The restart records that are stored with the keys. The data directory may have more.
     pub restarts: RestartConfig,
+    /// The archive from which a stopped validator replays pruned blocks.
+    pub archive: Option<Arc<dyn ObjectStore>>,
     pub wal: WalConfig,
     pub block_store: BlockStoreConfig,
     pub mempool: MempoolLimits,
@@ -54,6 +56,7 @@ impl EngineConfig {
             wal_owner,
             find_voting_key,
             restarts: RestartConfig::default(),
+            archive: None,
             wal: WalConfig::default(),
             block_store: BlockStoreConfig::default(),
             mempool: MempoolLimits::default(),

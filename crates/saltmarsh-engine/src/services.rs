@@ -32,6 +32,8 @@ pub struct Services {
     pub evidence: EvidenceStore,
     /// Leads to the thread that reads archived blocks for peers.
     pub archive_read_sender: OnceLock<SyncSender<Weak<ArchiveRead>>>,
+    /// A handle of `block_store` with the archive. The replay uses it if no snapshot covers the pruned blocks.
+    pub archived_store: OnceLock<BlockStore>,
     /// `None` for a [`Chain`](crate::Chain) without a validator.
     pub(crate) own_id: Option<ValidatorId>,
     pub(crate) relay_channel: Arc<Mutex<RelayChannel>>,

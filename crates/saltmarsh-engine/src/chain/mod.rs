@@ -15,6 +15,10 @@ use saltmarsh_types::{
 pub(crate) use self::open::{ChainStores, adopt_restart_history};
 use crate::{EngineError, LedgerApplication, PeerPosition, Services};
 
+/// The most that one replay reads from the archive, and the least that one block counts for.
+const MAX_ARCHIVED_REPLAY_BYTES: usize = 64 << 20;
+const MIN_ARCHIVED_BLOCK_BYTES: usize = 16 << 10;
+
 /// What has changed since the previous call of [`Chain::publish_state`].
 #[derive(Default)]
 pub struct ChainOutput {
@@ -155,11 +159,30 @@ impl Chain {
             })
     }
 
-    /// Executes the stored blocks above the ledger's height, up to the first missing one.
+    /// Returns the block at `height` if only the archive has it, and can supply it.
+    fn read_archived_block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
+        let store = self.services.archived_store.get();
+        let lookup = store
+            .filter(|store| store.is_only_archived(height))?
+            .get_block(height);
+        let lookup =
+            lookup.inspect_err(|error| tracing::warn!(%error, "cannot replay an archived block"));
+        lookup.ok()?.into_option()
+    }
+
+    /// Executes the stored blocks above the ledger's height, up to the first missing one. It reads a
+    /// bounded part from the archive, so that a downloaded snapshot can replace the rest.
     fn replay_stored_blocks(&mut self) -> Result<(), EngineError> {
+        let mut archived_bytes = 0;
         while !self.has_replayed_all_blocks() {
             let height = self.get_finalized_header().height.next();
-            let Some(block) = self.block_store().get_block(height)?.into_option() else {
+            let mut block = self.block_store().get_block(height)?.into_option();
+            if block.is_none() && archived_bytes < MAX_ARCHIVED_REPLAY_BYTES {
+                block = self.read_archived_block(height);
+                archived_bytes += (block.as_ref())
+                    .map_or(0, |block| block.payload.len().max(MIN_ARCHIVED_BLOCK_BYTES));
+            }
+            let Some(block) = block else {
                 break;
             };
             self.replay_block(&block)?;

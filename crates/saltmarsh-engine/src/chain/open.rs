@@ -81,6 +81,7 @@ impl ChainStores {
             snapshots,
             evidence,
             archive_read_sender: Default::default(),
+            archived_store: Default::default(),
             own_id,
             relay_channel: Default::default(),
             peer_process_ids: Default::default(),

@@ -1,7 +1,7 @@
 //! Passing the effects of a consensus step to the WAL, the chain, the relay and the peers.
 
 use saltmarsh_consensus::{
-    Body, Consensus, Effects, Recipient, UnsyncedEffects, ValidatedBlock, VoteHistory,
+    Consensus, Effects, Recipient, UnsyncedEffects, ValidatedBlock, VoteHistory,
 };
 use saltmarsh_ledger::ObservedBlock;
 use saltmarsh_types::{ValidatorId, ValidatorIndex};
@@ -81,9 +81,11 @@ impl Voter {
         // The requests of a lost validator announce its process, which a restart's reports must list.
         let is_delayed =
             self.vote_history == VoteHistory::Unconfirmed && self.startup_delay.is_active(chain);
-        for (recipient, message) in effects.messages {
-            if is_delayed && matches!(message.body, Body::RecoveryRequest { .. }) {
-                continue;
+        let request = self.startup_delay.take_request(self.recovery_nonce);
+        (self.output.messages).extend(request.map(|request| (Destination::All, request)));
+        for (recipient, mut message) in effects.messages {
+            if is_delayed {
+                self.startup_delay.withhold_request(&mut message);
             }
             let destination = match recipient {
                 Recipient::All => Destination::All,

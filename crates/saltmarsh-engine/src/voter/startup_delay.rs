@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use saltmarsh_consensus::{Body, Message, Status};
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 
 use crate::Chain;
@@ -19,6 +20,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct StartupDelay {
     started_at: Option<Duration>,
     has_ended: bool,
+    /// The latest own status, once a request was withheld.
+    withheld_status: Option<Status>,
 }
 
 impl StartupDelay {
@@ -26,6 +29,23 @@ impl StartupDelay {
     pub fn is_active(&self, chain: &Chain) -> bool {
         let genesis_set = chain.services().genesis.validator_set();
         !self.has_ended && !list_ids(chain.validators()).eq(list_ids(genesis_set))
+    }
+
+    /// Reduces the outgoing `message` to its status if it is a recovery request.
+    pub fn withhold_request(&mut self, message: &mut Message) {
+        if matches!(message.body, Body::RecoveryRequest { .. }) {
+            message.body = Body::Status;
+        } else if self.withheld_status.is_none() {
+            return;
+        }
+        self.withheld_status = Some(message.status);
+    }
+
+    /// Returns the request that replaces the withheld ones, once the delay has ended.
+    pub fn take_request(&mut self, nonce: u128) -> Option<Message> {
+        let status = self.withheld_status.take_if(|_| self.has_ended)?;
+        let body = Body::RecoveryRequest { nonce };
+        Some(Message { status, body })
     }
 
     /// Call it for each message of a peer.

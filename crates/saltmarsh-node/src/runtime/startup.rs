@@ -211,6 +211,7 @@ impl Startup {
             let (read_sender, reads) = sync_channel(upload::MAX_QUEUED_READS);
             let services = &node.state.services;
             services.archive_read_sender.get_or_init(|| read_sender);
+            (services.archived_store).get_or_init(|| node.state.history.clone());
             node.spawn_thread("upload", move |state| {
                 upload::run_upload_loop(state, archive, self.archiver_config)
             })?;

@@ -14,6 +14,7 @@ use saltmarsh_types::{Genesis, Height, ValidatorId};
 use super::membership::{Membership, find_own_id, lacks_first_voting_key, read_known_sets};
 use super::startup::{Role, Startup, build_engine_configs};
 use super::{RunningNode, batch, consensus, following, log, run_at_low_priority, sync};
+use crate::archive_store::ArchiveStore;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::error::Result;
@@ -106,13 +107,15 @@ pub fn open_stopped_validator(config: &NodeConfig) -> Result<StoppedValidator> {
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
     let keys = KeyDirectory::new(&config.key_directory);
     let own_id = find_own_id(config, &keys, &read_known_sets(config, &genesis)?)?;
+    // `plan` reports an archive that cannot be opened, and most replays need none.
+    let archive = (config.archive.as_ref())
+        .and_then(|archive| ArchiveStore::open(archive, genesis.network_id()).ok());
+    let configs = build_engine_configs(config, genesis)?;
     Ok(StoppedValidator::open(
-        build_engine_config(
-            config,
-            build_engine_configs(config, genesis)?,
-            own_id,
-            &keys,
-        )?,
+        EngineConfig {
+            archive: archive.map(|archive| Arc::new(archive) as _),
+            ..build_engine_config(config, configs, own_id, &keys)?
+        },
         Arc::new(DiskFileSystem::open(&config.data_directory)?),
         read_clocks(),
     )?)

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::mpsc::{TryRecvError, channel};
 
@@ -265,9 +265,8 @@ fn serves_and_audits_pruned_history_from_an_s3_server() {
     });
 }
 
-#[test]
-fn a_statement_of_local_blocks_needs_no_archive() {
-    let directory = TempDir::new().unwrap();
+/// Returns a running validator that has pruned the header of its only payment, and its archive.
+fn start_pruned_validator(directory: &TempDir) -> (Network, PathBuf) {
     let location = directory.path().join("archive");
     fs::create_dir(&location).unwrap();
     let mut network = Network::generate(1, |spec| {
@@ -284,6 +283,31 @@ fn a_statement_of_local_blocks_needs_no_archive() {
     network.restart_validators();
     network.wait_for_pruning(0, payment["height"].as_u64().unwrap());
     wait_until(|| network.get_gauge(0, "header_prune_height") >= WINDOW_BLOCKS);
+    (network, location)
+}
+
+#[test]
+fn validator_without_snapshots_replays_its_archive() {
+    let directory = TempDir::new().unwrap();
+    let (mut network, _) = start_pruned_validator(&directory);
+    network.cluster.stop_all();
+    let data_directory = network.generated.layout.get_data_directory(0);
+    fs::remove_dir_all(data_directory.join("snapshots")).unwrap();
+    network
+        .run_validator_command(0, "recover report")
+        .assert_result(0, "Wrote");
+    network.start_validators();
+    let statement = network.get_json("statement 700");
+    assert_eq!(
+        statement["closing_balance"],
+        (INITIAL_BALANCE + 5).to_string()
+    );
+}
+
+#[test]
+fn a_statement_of_local_blocks_needs_no_archive() {
+    let directory = TempDir::new().unwrap();
+    let (mut network, location) = start_pruned_validator(&directory);
     fs::rename(&location, location.with_extension("moved")).unwrap();
     // This empties the caches of the archive.
     network.restart_validators();

@@ -17,7 +17,7 @@ pub enum RestartError {
     #[error(transparent)]
     Record(#[from] RestartRecordError),
     #[error(
-        "the stored block at height {0} is missing or damaged; start the validator so that peers repair it"
+        "the stored block at height {0} is missing or damaged; mount its archive, or start the validator so that peers repair it"
     )]
     MissingBlock(Height),
     #[error("this validator has no voting key of epoch {0}")]

@@ -56,11 +56,19 @@ impl StoppedValidator {
         now: Now,
     ) -> Result<Self, RestartError> {
         let (mut chain, log) = open_data_directory(&config, &file_system)?;
-        chain.update_epoch()?;
-        if !chain.has_replayed_all_blocks() {
-            return Err(RestartError::MissingBlock(
-                chain.get_finalized_header().height.next(),
-            ));
+        if let Some(archive) = config.archive.clone() {
+            let store = chain.block_store().with_archive(archive);
+            chain.services().archived_store.get_or_init(|| store);
+        }
+        loop {
+            let height = chain.get_finalized_header().height;
+            chain.update_epoch()?;
+            if chain.has_replayed_all_blocks() {
+                break;
+            }
+            if chain.get_finalized_header().height == height {
+                return Err(RestartError::MissingBlock(height.next()));
+            }
         }
         let validators = chain.validators();
         let (own_index, voting_key) = find_signer(&config, validators)
