@@ -12,9 +12,13 @@ use saltmarsh_engine::{Components, Destination, Engine, EngineError, Now, open_e
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, remove_wal};
 use saltmarsh_storage::{FileSystem, Lookup, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
-    build_batch_id, build_membership_change, build_transfer, certify_vote,
+    approve_proposal, build_batch_id, build_membership_change, build_transfer, certify_vote,
+    sign_descriptor,
 };
-use saltmarsh_types::{Batch, Encode, Epoch, Header, Height, ValidatorId, View, Vote, VoteKind};
+use saltmarsh_types::{
+    Batch, DescriptorContext, Encode, Epoch, Header, Height, MembershipProposal, Parameters,
+    ProtocolVersion, ValidatorId, View, Vote, VoteKind,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const NOW: Now = Now {
@@ -510,13 +514,29 @@ fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
 /// The quorum of two needs its vote, which it could not give with a lost WAL (R4).
 #[test]
 fn validator_that_joins_after_a_restart_keeps_its_new_wal() {
-    let mut cluster = Cluster::start_default(1);
+    let mut config = ClusterConfig::new(1);
+    config.genesis.protocol_version = ProtocolVersion::LATEST;
+    config.genesis.parameters = Parameters::for_new_network();
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
     cluster.wait_for_height(TIMEOUT, &[0], Height(3));
     let header = cluster.restart_network(&[0]).unwrap().unwrap();
     cluster.add_node(ValidatorId(1));
     cluster.start_all_nodes();
     cluster.wait_for_height(TIMEOUT, &[0], header.height);
-    let change = build_membership_change(cluster.test_network().validators(), &[], 1, None);
+    let validators = cluster.test_network().validators();
+    let context = DescriptorContext::for_membership(validators);
+    let proposal = MembershipProposal {
+        incarnation: cluster.get_incarnation(0).unwrap(),
+        add: vec![sign_descriptor(
+            context,
+            validators.scheme(),
+            ValidatorId(1),
+            0,
+        )],
+        ..MembershipProposal::new(validators)
+    };
+    let change = approve_proposal(validators, proposal);
     let batch = change.build_batch(build_batch_id(header.timestamp_ms, 0));
     cluster.submit_batch(0, &batch.unwrap()).unwrap().unwrap();
     cluster.wait_for_height(TIMEOUT, &[0, 1], Height(header.height.0 + 10));
