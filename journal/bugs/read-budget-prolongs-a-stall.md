@@ -1,23 +1,45 @@
-# The read budget prolonged a stall of four validators at the peak
+# Repeated shards delayed the votes that end a stall
 
-**Symptom.** With `high-throughput` and 25,000 singly signed transfers per second, `tools/check_peak_faults.sh` twice had a gap after all validators had restarted: 8.2 and 15.9 s.
-The load average was above 170, and the first guess was a lack of CPU time. That guess was wrong.
+**Found by** `tools/check_peak_faults.sh`, and with default parameters by an independent test of the limits, by a model.
 
-**Reproduction.** With terms of 20 s, repeat this seven times under that load: kill all validators, start them after 3 s, wait 2 s, pause two voters for 1 to 2 s, kill the third, and wait 9 s.
-Finality stopped for the rest of the second and fifth rounds. After the last round, it stayed stopped for over 95 s, with all four connected and voting.
-Most consensus connections had megabytes queued, and `saltmarsh_net::lane::event_loop=trace` showed that every validator throttled honest peers.
+**Symptom.** With three or four validators and singly signed transfers, finality stayed stopped for 15 to 55 s after all had reconnected.
+A longer outage caused a longer stall. After a change to `high-throughput` without a restart, one stall lasted over 95 s. The first guess, a lack of CPU time, was wrong.
 
-**Cause.** The consensus lane has grants only for blocks that the validator has just voted for or finalized. It read everything else at 1 MiB/s.
-With four validators a shard is half a block, so the shards of a failed term's pipeline take many seconds, and the votes that end the term wait behind them.
-Peers also repeat their votes every 1.9 s in a stall, which probably refilled the queues. With 151 validators, a shard is 25 times smaller.
+**Cause.** Votes and shards share a connection, and the receiver read bytes without a grant at 1 MiB/s. With four validators, a shard is half a block.
 
-**Change.** The rate is now at least (`max_payload_bytes_per_s` − 10 MB/s) / (f + 1). In one run of the reproduction with the same seed, the height rose in every interval of 10 s.
-The default capacity keeps its rate, because the bound on floods was measured with it on narrow links.
+- A stall repeated a vote with its shard every 1.9 s, which is up to 3.3 MB/s, so the queue grew with the outage.
+- A new connection got every shard of the pipeline, and only then the nullify votes and the answer to the recovery query.
+- Only the receiver's own votes caused grants, so one that was recovering or deferring a block read nothing quickly.
+- The higher rate of `high-throughput` was computed once, at the start.
 
-**Open.**
+**Fix.**
 
-- The default capacity has the same symptom. One run of the reproduction with ef7a64a3, default parameters and 9,000 singles/s resumed after up to 12.7 s, which fails the check of P5.
-  Finality always resumed, and the other verdicts held. That run was not traced. Dropping the subtraction would let faulty peers of a small network fill narrow links, and was not measured.
-- The rate follows a change of the parameters only at the next start.
-- No test reproduces the stall. A repeated vote could omit its shard, which would remove the cause.
-- After that run, 330,000 batches had expired. Their statuses came at only about 1,100 per second.
+- A stall repeats votes without shards. A new connection gets the nullify votes first, and half a second of the read rate in shards.
+- A peer gets each omitted shard once by requesting its block, and a request has a grant. An overdue block is also requested from its voters.
+- A block with f + 1 votes causes grants too. It is still one grant per view, so faulty peers gain nothing.
+- The engine reports the grants and the rate with each step, from the current parameters.
+- The lane treats f + 1 waiting peers as its own backlog. With three or six validators, it had required f + 2.
+
+**Tests.** `retransmission` in the consensus tests, and `changed_read_rate_applies_to_an_open_connection`.
+The simulator now has the read budget and the queue limit. Without the fix, both `finality_resumes_after_` tests of `faults_under_load` stall.
+
+**Failed attempts.**
+
+- Omitting shards, and leaving the rest to the existing repair. That asks only validators that have completed a block, and no block completes without the needed voter.
+  The others waited for it with the largest timeout (L7), for over 4 s. `needed_voter_recovers_the_largest_blocks_after_it_reconnects` found this.
+- Answering a request with the omitted shard in preference to the whole block. It cost a retry where one response had sufficed.
+- Sending a new subscriber the finalize votes first, or not at all. Either took `voters_that_are_slower_than_the_block_interval_replace_no_honest_leader` below its 20,000 transfers/s.
+  That is probably noise: release 0.5.0 reached 17,494 to 21,643 on six seeds, and the first variant 17,928 to 22,807. A subscriber's retransmission was therefore left as it was.
+
+**Cost.** A needed voter that has lost large shards asks for them only after 5T/4. In the simulator, with blocks of 2.5 MB and the default rate, that caused two gaps of 1.0 s.
+The only holder of a block of 12 MiB serves two peers within 3 s.
+
+The main path is unchanged. These are three alternating runs of `peak_singles` with 13 validators, 200,000 accounts and 15 s at 25,000 transfers/s, on 32 idle cores, loopback and `tmpfs`.
+They include the [relay's change](relay-stays-on-its-slow-path.md).
+
+| Build | p50 (ms) | p99 (ms) | CPU time of the run (s) |
+|---|---|---|---|
+| 0.5.0 | 67.5; 60.6; 60.7 | 108.3; 92.4; 93.1 | 430; 410; 406 |
+| With both changes | 61.1; 61.7; 60.9 | 93.2; 93.3; 92.9 | 413; 405; 412 |
+
+**Open.** The lane's message rate and buffer size still follow the number of peers at the start. Bare votes are repeated whatever the queue holds, at about 1 KB each.

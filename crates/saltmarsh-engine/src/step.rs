@@ -6,6 +6,8 @@ use saltmarsh_consensus::{AbandonedTerm, EndedTerm, Message, Suspension};
 use saltmarsh_ledger::CheckpointJob;
 use saltmarsh_types::{ExecutedBlock, ValidatorId, ValidatorSet, View};
 
+use crate::ReadGrants;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Destination {
     /// Every connected peer.
@@ -16,6 +18,7 @@ pub enum Destination {
 /// What the caller must do after a step.
 #[derive(Default)]
 pub struct StepOutput {
+    pub read_grants: ReadGrants,
     pub messages: Vec<(Destination, Message)>,
     /// Blocks that became final, by consensus or by import, in ascending order.
     pub finalized: Vec<Arc<ExecutedBlock>>,

@@ -29,14 +29,15 @@ mod transport;
 mod waker;
 
 pub use config::{
-    DESCRIPTORS_PER_PEER, LaneConfig, MIN_PENDING_HANDSHAKES, Peer, PeerId, ResolveFn,
-    TransportConfig,
+    BATCH_BYTE_RATE, CONSENSUS_BYTE_RATE, DESCRIPTORS_PER_PEER, LaneConfig, MAX_QUEUED_BYTES,
+    MIN_PENDING_HANDSHAKES, Peer, PeerId, ResolveFn, TransportConfig,
 };
 pub use congestion::avoid_slow_start_after_idle;
 pub use delegation::LaneHandle;
 pub use error::TransportError;
 pub use key::{PUBLIC_KEY_BYTES, TransportKey};
 pub use lane::{EncodedMessage, Event, Lane, PeerDetails};
+pub use read_budget::{MIN_GRANT_LIFETIME, ReadBudget, THROTTLE_DURATION};
 pub use saltmarsh_types::RateLimit;
 pub use statistics::{LaneStatistics, Statistics};
 pub use transport::{Lanes, Transport, start_transport};

@@ -4,12 +4,16 @@
 //! and become the peer's debt. A peer must leave as many tokens as it owes, so those with less debt go first.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use saltmarsh_types::TokenBucket;
 
 use crate::{PeerId, RateLimit};
 
+/// The time between the turns of the peers that must wait.
+pub const THROTTLE_DURATION: Duration = Duration::from_millis(20);
+/// Exceeds a round trip and a vote. A longer lifetime would let faulty peers save grants for a burst.
+pub const MIN_GRANT_LIFETIME: Duration = Duration::from_millis(500);
 /// No read is limited to less, so that throttled reads are few. A peer with less debt never waits.
 const MIN_READ_BYTES: usize = 4 << 10;
 /// One read takes only this fraction of the spare tokens, so that the first peers of a flood leave some to the others.
@@ -24,7 +28,7 @@ struct PeerBudget {
     granted_bytes: [usize; 2],
 }
 
-pub(crate) struct ReadBudget {
+pub struct ReadBudget {
     limit: RateLimit,
     bucket: TokenBucket<Instant>,
     /// The entries outlast connections.
@@ -52,6 +56,12 @@ impl ReadBudget {
             budget.balance.set_limit(limit, now);
             self.peers.insert(peer, budget);
         }
+    }
+
+    pub fn set_rate(&mut self, bytes_per_s: u64, now: Instant) {
+        self.limit.per_second = bytes_per_s;
+        self.bucket.set_limit(self.limit, now);
+        self.set_peers(&Vec::from_iter(self.peers.keys().copied()), now);
     }
 
     /// Returns the most that the next read from `peer` may take. It is 0 while `peer` must wait.
@@ -98,10 +108,10 @@ impl ReadBudget {
         }
     }
 
-    /// If more than a third of the peers wait, honest ones do. Where all send alike, the owner is then
+    /// If a third of the peers wait, honest ones do. Where all send alike, the owner is then
     /// behind with its grants, and needs their bytes to catch up. Returns whether it is.
     pub fn grant_backlog(&mut self, waiting_peers: &[PeerId]) -> bool {
-        let is_behind = 3 * waiting_peers.len() > self.peers.len();
+        let is_behind = 3 * waiting_peers.len() >= self.peers.len().max(1);
         if is_behind {
             for &peer in waiting_peers {
                 self.grant_bytes(peer, BACKLOG_GRANT_BYTES);
@@ -126,8 +136,6 @@ impl ReadBudget {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::{TransportConfig, TransportKey};
 
@@ -230,9 +238,15 @@ mod tests {
 
     #[test]
     fn backlog_is_granted_only_if_an_honest_peer_must_be_waiting() {
-        for (waiting_count, is_granted) in [(50, false), (51, true)] {
+        for (validator_count, waiting_count, is_granted) in [
+            (151, 50, false),
+            (151, 51, true),
+            (6, 1, false),
+            (6, 2, true),
+            (3, 1, true),
+        ] {
             let now = Instant::now();
-            let [mut budget, ..] = create_default_budgets(151, now);
+            let [mut budget, ..] = create_default_budgets(validator_count, now);
             read_flood(&mut budget, waiting_count, now);
             let waiting_peers = Vec::from_iter((1..=waiting_count).map(PeerId));
             assert_eq!(budget.grant_backlog(&waiting_peers), is_granted);

@@ -207,7 +207,7 @@ impl Consensus {
     }
 
     /// Whether the block of `view` has exceeded the finalization timeout.
-    fn is_overdue(&self, view: View) -> bool {
+    pub(super) fn is_overdue(&self, view: View) -> bool {
         let timeout = self.get_timeouts().get_finalization_timeout();
         let arrived_at = self.pacemaker.get_arrival_time(view);
         arrived_at.is_some_and(|time| self.clock.now() >= time + timeout)

@@ -44,7 +44,8 @@ impl Consensus {
             Body::LotteryRequest => return self.send_lottery_state(sender),
             Body::ShardSubscription(is_subscribed) => {
                 if self.subscriptions.record_request(sender, is_subscribed) {
-                    self.retransmit_on_demand(sender, &message.status);
+                    // It asks for the shards of blocks that it expects.
+                    self.retransmit_on_demand(sender, &message.status, usize::MAX);
                 }
                 Ok(())
             }

@@ -264,6 +264,10 @@ impl Consensus {
     }
 
     fn may_hold_item(&self, peer: ValidatorIndex, status: &Status, item: Item) -> bool {
+        let has_voted = |view, digest| {
+            let vote = self.votes.get_vote(peer, VoteKind::Notarize, view);
+            vote.is_some_and(|vote| vote.digest == digest)
+        };
         match item {
             Item::Advertised(kind, _) => self.get_advertised_view(status, kind).is_some(),
             Item::Certificate(VoteKind::Nullify, view) => {
@@ -273,11 +277,11 @@ impl Consensus {
                 status.finalization_view < view && view <= status.complete_view
             }
             Item::LastVotes(kind, view) => self.votes.get_vote(peer, kind, view).is_some(),
-            Item::Header(view, digest) => {
-                let vote = self.votes.get_vote(peer, VoteKind::Notarize, view);
-                vote.is_some_and(|vote| vote.digest == digest) || status.complete_view >= view
+            Item::Header(view, digest) => status.complete_view >= view || has_voted(view, digest),
+            // The shards of an overdue block may be those that retransmissions have omitted (C1).
+            Item::Shards(view, digest) | Item::Block(view, digest) => {
+                status.complete_view >= view || (self.is_overdue(view) && has_voted(view, digest))
             }
-            Item::Shards(view, _) | Item::Block(view, _) => status.complete_view >= view,
         }
     }
 

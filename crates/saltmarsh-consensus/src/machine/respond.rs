@@ -2,7 +2,8 @@
 //! messages (C10).
 
 use saltmarsh_types::{
-    Bitmap, Certificate, Digest, Encode, HEADER_BYTES, Header, ValidatorIndex, Vote, VoteKind,
+    Bitmap, Certificate, Digest, Encode, HEADER_BYTES, Header, Parameters, ValidatorIndex,
+    ValidatorSet, Vote, VoteKind,
 };
 
 use super::Consensus;
@@ -11,6 +12,17 @@ use crate::repair::ResponseKind;
 
 /// Covers a message's framing, TLS record, status, vote and signer bitmap.
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+/// Faulty validators can use all of this rate (`journal/inbound-capacity.md`).
+const MIN_READ_BYTES_PER_S: u64 = 1 << 20;
+
+/// Returns the bytes per second that a validator reads from all peers without a grant. Above the default
+/// capacity, that is the rate of one peer's shards for the added payload.
+pub fn compute_read_rate(validators: &ValidatorSet) -> u64 {
+    let added_rate = (validators.parameters().max_payload_bytes_per_s)
+        .saturating_sub(Parameters::default().max_payload_bytes_per_s);
+    (added_rate / (validators.max_faulty() as u64 + 1)).max(MIN_READ_BYTES_PER_S)
+}
 
 impl Consensus {
     /// Returns the size of a shard of `payload_bytes` with its index, lengths and path, at most.
@@ -21,14 +33,9 @@ impl Consensus {
             + (path_length + 1) * size_of::<Digest>()
     }
 
-    /// Returns the header of the block that `body`, an own message, proposes or votes for.
-    pub fn find_voted_header(&self, body: &Body) -> Option<&Header> {
-        let message = match body {
-            Body::Proposal(proposal) => &proposal.leader_vote,
-            Body::Vote(message) => message,
-            _ => return None,
-        };
-        self.payloads.get_header(&message.signed.vote.digest)
+    /// Returns the known headers of the unfinalized blocks that an honest validator has voted for.
+    pub fn list_supported_headers(&self) -> impl Iterator<Item = &Header> {
+        self.payloads.list_candidate_headers()
     }
 
     /// Returns the size of an honest peer's two votes for the block of `header`, with a shard of twice its size.
@@ -153,8 +160,8 @@ impl Consensus {
         self.send_response(peer, Body::Signatures(response));
     }
 
-    /// Sends the header of block `digest` and, if its payload is held, as many shards as `peer`
-    /// still needs to decode it.
+    /// Answers a request for block `digest`. If that leaves `peer` without its payload, it also gets the shard
+    /// that a retransmission has omitted and paid for (C1).
     pub(super) fn send_shards(
         &mut self,
         peer: ValidatorIndex,
@@ -166,8 +173,23 @@ impl Consensus {
         }
         self.subscriptions
             .record_block_request(peer, self.pacemaker.term());
+        if !self.send_block_response(peer, digest, held_shards)
+            && let Some(body) = self.take_omitted_shard(peer, digest)
+        {
+            self.send_to_peer(peer, body);
+        }
+    }
+
+    /// Sends the header of block `digest` and, if its payload is held, as many shards as `peer`
+    /// still needs to decode it. Returns whether `peer` can then decode it.
+    fn send_block_response(
+        &mut self,
+        peer: ValidatorIndex,
+        digest: &Digest,
+        held_shards: &Bitmap,
+    ) -> bool {
         let Some(header) = self.payloads.get_header(digest).cloned() else {
-            return;
+            return false;
         };
         let missing_count = self
             .payloads
@@ -200,6 +222,7 @@ impl Consensus {
         self.budget
             .charge_bytes(self.clock.now(), peer, header.to_bytes().len() + path_bytes);
         self.requests.record_sent_response(peer);
+        let is_decodable = shards.len() == missing_count;
         self.send_to_peer(
             peer,
             Body::Shards {
@@ -207,5 +230,6 @@ impl Consensus {
                 shards,
             },
         );
+        is_decodable
     }
 }

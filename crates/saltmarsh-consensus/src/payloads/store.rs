@@ -119,6 +119,11 @@ impl PayloadStore {
         }
     }
 
+    pub fn list_candidate_headers(&self) -> impl Iterator<Item = &Header> {
+        let candidates = self.candidates.values();
+        candidates.filter_map(|candidate| candidate.header.as_ref())
+    }
+
     /// Returns the header of `digest` if that block is the finalized one or a valid descendant.
     pub fn get_valid_header(&self, digest: &Digest) -> Option<&Header> {
         if *digest == self.finalized_digest {

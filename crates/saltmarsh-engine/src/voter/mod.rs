@@ -5,10 +5,12 @@ mod epoch;
 mod import;
 mod log;
 mod log_writer;
+mod read_grants;
 mod startup_delay;
 mod ticket_secrets;
 mod unsynced;
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use saltmarsh_types::{Certificate, DecodeError, Epoch, Height, ValidatorId, Vali
 
 pub(crate) use self::log::{ScannedVoteLog, VoteLog, select_wal_policy};
 pub use self::log_writer::{CompletedSync, LogWriter};
+pub use self::read_grants::ReadGrants;
 use self::startup_delay::StartupDelay;
 use self::unsynced::UnsyncedSteps;
 use crate::{
@@ -58,6 +61,8 @@ pub(crate) struct Voter {
     vote_history: VoteHistory,
     counters: Counters,
     forward_targets: Vec<(View, ValidatorId)>,
+    /// The unfinalized views whose votes have a read grant.
+    granted_views: BTreeSet<(Epoch, View)>,
     output: StepOutput,
 }
 
@@ -88,6 +93,7 @@ impl Voter {
             unsynced_steps: UnsyncedSteps::default(),
             counters: Counters::default(),
             forward_targets: Vec::new(),
+            granted_views: BTreeSet::new(),
             output: StepOutput::default(),
         }
     }

@@ -15,17 +15,15 @@ use crate::connection::Connection;
 use crate::control::Control;
 use crate::frame::Frame;
 use crate::key_list::KeyStatus;
+use crate::read_budget::{MIN_GRANT_LIFETIME, THROTTLE_DURATION};
 use crate::shared::Session;
 use crate::socket::{discard_on_close, get_minimum_round_trip};
 use crate::waker::WAKER_TOKEN;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const BATCH_TICK_INTERVAL: Duration = Duration::from_secs(1);
-const THROTTLE_DURATION: Duration = Duration::from_millis(20);
 /// One poll reads this much of a peer's granted bytes, so that a vote does not wait behind a shard for many steps.
 const MAX_GRANTED_READ_BYTES: usize = 2 << 20;
-/// Exceeds a round trip and a vote. A longer lifetime would let faulty peers save grants for a burst.
-const MIN_GRANT_LIFETIME: Duration = Duration::from_millis(500);
 /// The most silence that one tick adds. Time during which this process was paused, starved of CPU
 /// or not polling is therefore not held against peers.
 const MAX_SILENCE_PER_TICK: Duration = Duration::from_millis(300);

@@ -236,6 +236,11 @@ impl Lane {
         self.progressed_at = Some(Instant::now());
     }
 
+    /// Replaces the configured `byte_rate.per_second`.
+    pub fn set_read_rate(&mut self, bytes_per_s: u64) {
+        self.read_budget.set_rate(bytes_per_s, Instant::now());
+    }
+
     pub fn revoke_grants(&mut self, peer: PeerId) {
         self.read_budget.revoke_grants(peer);
     }

@@ -127,6 +127,15 @@ fn throttled_messages_are_delivered_later() {
 }
 
 #[test]
+fn changed_read_rate_applies_to_an_open_connection() {
+    let mut network = Network::new(2)
+        .configure(|config| config.batch.byte_rate = RateLimit::new(1, 100_000))
+        .start_mesh();
+    network.get_lane(1, BATCH).set_read_rate(10_000_000);
+    network.assert_delivery(0, 1, BATCH, &vec![3; 1_000_000]);
+}
+
+#[test]
 fn one_poll_reads_a_bounded_amount_from_each_peer() {
     let mut network = Network::new(2).start_mesh();
     for _ in 0..2000 {
