@@ -165,7 +165,7 @@ Only each participant's 64 oldest batches are judged, and fairness for the 32 pa
 
 - A validator sends a paused participant's batches only on request. A participant with a high rate must not submit most of its batches three times.
 - Validators of release 0.3.0 ignore reports of duplicates. The end of each pause allows one more burst of them. A faulty
-  leader's false reports add T/6 and a round trip to batches, for up to 32T after its term.
+  leader's false reports add T/6 and a round trip to batches, and limit a participant to the rate of offers, [until 2T after its term](bugs/relay-stays-on-its-slow-path.md).
 - While validators are late, a censor keeps its term for up to about three times the raised timeout.
 - A disk sync of over T/4 can make an honest leader's block omit a due batch.
 

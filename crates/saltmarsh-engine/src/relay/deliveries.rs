@@ -24,8 +24,12 @@ pub(super) struct Delivery {
     pub size: QueueSize,
     pub stage: Stage,
     pub is_own: bool,
-    /// Whether it is an own batch that was ever sent, and so uses the credit.
-    pub is_outstanding: bool,
+    /// When it was last sent, while it is an own batch that uses the credit.
+    pub outstanding_since: Option<Duration>,
+    /// Whether a disconnection or a refusal has followed that transmission.
+    pub may_be_lost: bool,
+    /// Whether it waits for credit.
+    pub is_queued: bool,
     /// Whether the leader's next request for it is answered.
     pub has_open_offer: bool,
     /// The monotonic time of the latest offer or transmission, or else of the creation.
@@ -46,6 +50,10 @@ pub(super) struct Delivery {
 impl Delivery {
     pub fn key(&self) -> BatchKey {
         self.verified.batch().key()
+    }
+
+    pub fn is_outstanding(&self) -> bool {
+        self.outstanding_since.is_some()
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -71,6 +79,8 @@ pub(super) struct Deliveries {
     participants: BTreeMap<ParticipantId, ParticipantDeliveries>,
     /// The participants that may have `queued_ids`.
     queued_participants: BTreeSet<ParticipantId>,
+    /// The participant whose turn it was when a round reached its byte limit.
+    next_participant: Option<ParticipantId>,
     outstanding_cost: usize,
     /// The participants that have an outstanding cost.
     active_count: usize,
@@ -97,30 +107,66 @@ impl Deliveries {
         participants.flat_map(|participant| participant.by_id.values().take(SAMPLE_LENGTH))
     }
 
-    /// Adds `delivery`, which must be new. If it `needs_credit`, it is queued for [`Self::take_forwardable`].
-    pub fn insert_delivery(&mut self, delivery: Delivery, needs_credit: bool) {
+    /// Adds `delivery`, which must be new.
+    pub fn insert_delivery(&mut self, delivery: Delivery) {
         let key = delivery.key();
         let participant = self.participants.entry(key.participant).or_default();
         participant.by_id.insert(key.id, delivery);
-        if needs_credit {
+    }
+
+    /// Queues the own batch with `key` for [`Self::take_forwardable`]: first if it `is_overdue`, and else last.
+    pub fn queue_batch(&mut self, key: &BatchKey, is_overdue: bool) {
+        if let Some(participant) = self.participants.get_mut(&key.participant)
+            && let Some(delivery) = participant.by_id.get_mut(&key.id)
+            && !std::mem::replace(&mut delivery.is_queued, true)
+        {
             if participant.queued_ids.is_empty() {
                 self.queued_participants.insert(key.participant);
             }
-            participant.queued_ids.push_back(key.id);
+            match is_overdue {
+                true => participant.queued_ids.push_front(key.id),
+                false => participant.queued_ids.push_back(key.id),
+            }
         }
     }
 
-    pub fn remove_delivery(&mut self, key: &BatchKey) {
-        let Some(participant) = self.participants.get_mut(&key.participant) else {
-            return;
-        };
-        if let Some(delivery) = participant.by_id.remove(&key.id)
-            && delivery.is_outstanding
-        {
+    /// Returns the credit of the outstanding batches of `participant` that `is_lost` selects, and returns their keys.
+    pub fn release_lost(
+        &mut self,
+        participant: ParticipantId,
+        is_lost: impl Fn(&Delivery) -> bool,
+    ) -> Vec<BatchKey> {
+        let deliveries = self.participants.get(&participant).into_iter();
+        let deliveries = deliveries.flat_map(|participant| participant.by_id.values());
+        let keys = Vec::from_iter(deliveries.filter(|entry| is_lost(entry)).map(Delivery::key));
+        for key in &keys {
+            if let Some(delivery) = self.release_credit(key) {
+                delivery.was_missing = true;
+                if delivery.stage == Stage::Sent {
+                    delivery.stage = Stage::Unsent;
+                }
+            }
+        }
+        keys
+    }
+
+    fn release_credit(&mut self, key: &BatchKey) -> Option<&mut Delivery> {
+        let participant = self.participants.get_mut(&key.participant)?;
+        let delivery = participant.by_id.get_mut(&key.id)?;
+        if delivery.outstanding_since.take().is_some() {
             participant.outstanding_cost -= delivery.cost();
             self.outstanding_cost -= delivery.cost();
             self.active_count -= usize::from(participant.outstanding_cost == 0);
         }
+        Some(delivery)
+    }
+
+    pub fn remove_delivery(&mut self, key: &BatchKey) {
+        self.release_credit(key);
+        let Some(participant) = self.participants.get_mut(&key.participant) else {
+            return;
+        };
+        participant.by_id.remove(&key.id);
         if participant.by_id.is_empty() {
             self.participants.remove(&key.participant);
         } else if participant.queued_ids.len() > 2 * participant.by_id.len() {
@@ -129,12 +175,12 @@ impl Deliveries {
         }
     }
 
-    /// Charges the batch with `key` to the credit if it is an own one, and returns its delivery.
-    pub fn mark_outstanding(&mut self, key: &BatchKey) -> Option<&mut Delivery> {
+    /// Records that the batch with `key` is sent `now`, and returns its delivery. An own one uses the credit.
+    pub fn mark_outstanding(&mut self, key: &BatchKey, now: Duration) -> Option<&mut Delivery> {
         let participant = self.participants.get_mut(&key.participant)?;
         let delivery = participant.by_id.get_mut(&key.id)?;
-        if delivery.is_own && !delivery.is_outstanding {
-            delivery.is_outstanding = true;
+        delivery.may_be_lost = false;
+        if delivery.is_own && delivery.outstanding_since.replace(now).is_none() {
             self.active_count += usize::from(participant.outstanding_cost == 0);
             participant.outstanding_cost += delivery.cost();
             self.outstanding_cost += delivery.cost();
@@ -143,17 +189,23 @@ impl Deliveries {
     }
 
     /// Dequeues the batches that `credit` covers, in rounds over the participants. Each may use its
-    /// [fair share](compute_fair_share), and all together twice the credit.
+    /// [fair share](compute_fair_share), and all together twice the credit. It stops once it has taken `max_bytes`,
+    /// and returns whether it has.
     pub fn take_forwardable(
         &mut self,
+        now: Duration,
         credit: usize,
+        max_bytes: usize,
         is_paused: impl Fn(ParticipantId) -> bool,
         mut forward_batch: impl FnMut(&mut Delivery),
-    ) {
+    ) -> bool {
         if self.outstanding_cost >= 2 * credit {
-            return;
+            return false;
         }
-        let mut round = VecDeque::from_iter(std::mem::take(&mut self.queued_participants));
+        let mut taken_bytes = 0;
+        let mut earlier_ids = std::mem::take(&mut self.queued_participants);
+        let later_ids = (self.next_participant.take()).map(|id| earlier_ids.split_off(&id));
+        let mut round = VecDeque::from_iter(later_ids.into_iter().flatten().chain(earlier_ids));
         while let Some(id) = round.pop_front() {
             let Some(participant) = self.participants.get_mut(&id) else {
                 continue;
@@ -169,16 +221,24 @@ impl Deliveries {
                 self.queued_participants.insert(id);
                 continue;
             }
+            if taken_bytes >= max_bytes {
+                self.next_participant.get_or_insert(id);
+                self.queued_participants.insert(id);
+                continue;
+            }
             participant.queued_ids.pop_front();
-            let key = BatchKey {
-                id: batch_id,
-                participant: id,
+            round.push_back(id);
+            let Some(delivery) = participant.by_id.get_mut(&batch_id) else {
+                continue;
             };
-            let delivery = self.mark_outstanding(&key);
-            if let Some(delivery) = delivery.filter(|delivery| delivery.stage != Stage::Sent) {
+            delivery.is_queued = false;
+            // The leader may have requested it meanwhile.
+            let (key, is_sent) = (delivery.key(), delivery.stage == Stage::Sent);
+            if !is_sent && let Some(delivery) = self.mark_outstanding(&key, now) {
+                taken_bytes += delivery.size_bytes();
                 forward_batch(delivery);
             }
-            round.push_back(id);
         }
+        self.next_participant.is_some()
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Own batches are forwarded unasked, unless the leader has reported duplicates of their participant. All
 //! others are offered by key and sent on request, so a leader that is merely late receives no batch again.
+//! Offers are slow, so a request for a forwarded batch also requeues the batches that were lost with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,10 +11,40 @@ use rand::seq::SliceRandom;
 use saltmarsh_ledger::{PendingBatch, Source};
 use saltmarsh_types::{Batch, BatchKey, ParticipantId, TokenBucket, ValidatorId};
 
-use super::Step;
 use super::deliveries::{Deliveries, Delivery, Stage};
 use super::message::{BatchRequest, Offer, Pace, RelayMessage, split_batches};
 use super::pauses::ForwardingPauses;
+use super::{MIN_RELAY_INTERVAL, Step};
+
+/// Forwarding waits while the lane queues this much for the leader. The credit can exceed the lane's
+/// `max_queued_bytes`, and an overflow would close the connection.
+const MAX_QUEUED_BYTES: usize = 2 << 20;
+
+/// A transmission of an own batch that the leader has requested again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Loss {
+    sent_at: Duration,
+    /// Whether a disconnection or a refusal has followed it.
+    has_known_cause: bool,
+}
+
+impl Loss {
+    /// Whether `delivery` was probably lost too. A connection loses a suffix, and a leader refuses until it has
+    /// room. Other losses have no known end, so each covers T. No batch is requeued twice within T.
+    fn includes_batch(self, delivery: &Delivery, step: &Step) -> bool {
+        let timeout = step.limits.base_timeout;
+        delivery.outstanding_since.is_some_and(|sent_at| {
+            let has_same_cause = match self.has_known_cause {
+                true => delivery.may_be_lost,
+                false => sent_at < self.sent_at + timeout,
+            };
+            has_same_cause
+                && sent_at >= self.sent_at
+                && sent_at + timeout <= step.now
+                && !delivery.has_open_offer
+        })
+    }
+}
 
 pub(super) struct LeaderLink {
     pub leader: ValidatorId,
@@ -23,7 +54,13 @@ pub(super) struct LeaderLink {
     granted_bytes: TokenBucket,
     /// Large own batches, which are offered without waiting for the next tick.
     urgent_offers: Vec<BatchKey>,
+    /// The own batches that are too large for the credit.
+    oversized_keys: Vec<BatchKey>,
+    /// Each participant's earliest loss since the previous tick.
+    losses: BTreeMap<ParticipantId, Loss>,
     first_tick_at: Option<Duration>,
+    /// What the lane queues for the leader, if that was reported since the previous step.
+    pub queued_bytes: usize,
 }
 
 impl LeaderLink {
@@ -34,7 +71,10 @@ impl LeaderLink {
             paced_bytes: Default::default(),
             granted_bytes: TokenBucket::default(),
             urgent_offers: Vec::new(),
+            oversized_keys: Vec::new(),
+            losses: BTreeMap::new(),
             first_tick_at: None,
+            queued_bytes: 0,
         }
     }
 
@@ -45,16 +85,14 @@ impl LeaderLink {
         if !is_own && step.is_expiring(batch) {
             return;
         }
-        let is_large = pending.size.size_bytes > step.limits.small_batch_bytes().max(credit / 2);
-        if is_own && is_large {
-            self.urgent_offers.push(batch.key());
-        }
         let delivery = Delivery {
             verified: pending.verified.clone(),
             size: pending.size,
             stage: Stage::Unsent,
             is_own,
-            is_outstanding: false,
+            outstanding_since: None,
+            may_be_lost: false,
+            is_queued: false,
             has_open_offer: false,
             updated_at: step.now,
             arrived_at: step.clock.now,
@@ -63,8 +101,36 @@ impl LeaderLink {
             was_missing: false,
             was_throttled: false,
         };
-        self.deliveries
-            .insert_delivery(delivery, is_own && !is_large);
+        self.deliveries.insert_delivery(delivery);
+        if is_own && is_oversized(step, pending.size.size_bytes, credit) {
+            self.urgent_offers.push(batch.key());
+            self.oversized_keys.push(batch.key());
+        } else if is_own {
+            self.deliveries.queue_batch(&batch.key(), false);
+        }
+    }
+
+    /// Queues the lost batches, and the oversized ones that `credit` now covers, before all others.
+    pub fn requeue_batches(&mut self, step: &Step, credit: usize) {
+        let mut keys = std::mem::take(&mut self.oversized_keys);
+        for (participant, loss) in std::mem::take(&mut self.losses) {
+            let is_lost = |delivery: &Delivery| loss.includes_batch(delivery, step);
+            keys.extend(self.deliveries.release_lost(participant, is_lost));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        for key in keys.into_iter().rev() {
+            let delivery = self.deliveries.get(&key);
+            let Some(delivery) = delivery.filter(|delivery| !delivery.is_outstanding()) else {
+                continue;
+            };
+            // The leader does not answer the offer of a batch that it holds.
+            if delivery.has_open_offer || is_oversized(step, delivery.size_bytes(), credit) {
+                self.oversized_keys.push(key);
+            } else {
+                self.deliveries.queue_batch(&key, true);
+            }
+        }
     }
 
     /// Records that messages may have been lost. The batches stay due, so a leader gains no more by
@@ -77,20 +143,26 @@ impl LeaderLink {
         {
             (delivery.stage, delivery.delivered_at, delivery.was_missing) =
                 (Stage::Unsent, None, true);
+            delivery.may_be_lost = true;
         }
     }
 
-    /// Forwards the own batches that `credit` covers, and offers the large ones.
+    /// Forwards the own batches that `credit` and the lane's queue have room for, and offers the large ones.
     pub fn forward_batches(&mut self, step: &mut Step, credit: usize, pauses: &ForwardingPauses) {
         let (mut batches, forwarding_allowance) = (Vec::new(), self.get_forwarding_allowance(step));
-        self.deliveries.take_forwardable(
+        let is_queue_full = self.deliveries.take_forwardable(
+            step.now,
             credit,
+            MAX_QUEUED_BYTES.saturating_sub(std::mem::take(&mut self.queued_bytes)),
             |participant| pauses.is_paused(participant, step.now),
             |delivery| {
                 record_message(delivery, Stage::Sent, step, forwarding_allowance);
                 batches.push(delivery.verified.batch().clone());
             },
         );
+        if is_queue_full {
+            step.add_deadline(step.now + MIN_RELAY_INTERVAL);
+        }
         self.send_batches(step, batches);
         let mut keys = std::mem::take(&mut self.urgent_offers);
         keys.truncate(step.limits.offer_count());
@@ -157,6 +229,16 @@ impl LeaderLink {
             else {
                 continue;
             };
+            if *pace == Pace::Deferred {
+                delivery.may_be_lost = true;
+            } else if let Some(sent_at) = delivery.outstanding_since {
+                let loss = Loss {
+                    sent_at,
+                    has_known_cause: delivery.may_be_lost,
+                };
+                let earliest = self.losses.entry(key.participant).or_insert(loss);
+                *earliest = loss.min(*earliest);
+            }
             let size_bytes = delivery.size_bytes();
             let release_at = match delivery.stage {
                 Stage::Requested(time) => time,
@@ -186,7 +268,7 @@ impl LeaderLink {
         admitted_keys.sort_unstable();
         let forwarding_allowance = self.get_forwarding_allowance(step);
         let batches = admitted_keys.iter().filter_map(|key| {
-            let delivery = self.deliveries.mark_outstanding(key)?;
+            let delivery = self.deliveries.mark_outstanding(key, now)?;
             record_message(delivery, Stage::Sent, step, forwarding_allowance);
             Some(delivery.verified.batch().clone())
         });
@@ -205,6 +287,10 @@ impl LeaderLink {
     fn get_forwarding_allowance(&self, step: &Step) -> Duration {
         step.limits.base_timeout * u32::from(!step.is_connected(self.leader))
     }
+}
+
+fn is_oversized(step: &Step, size_bytes: usize, credit: usize) -> bool {
+    size_bytes > step.limits.small_batch_bytes().max(credit / 2)
 }
 
 fn record_message(

@@ -4,4 +4,5 @@ mod delivery;
 mod faulty_peers;
 mod flow_control;
 mod network;
+mod recovery;
 mod service;
