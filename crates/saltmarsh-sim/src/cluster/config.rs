@@ -19,6 +19,8 @@ pub struct ClusterConfig {
     pub genesis: TestConfig,
     /// Without it, links have no propagation delay, bandwidth limit or packet loss.
     pub wan: Option<WanConfig>,
+    /// Whether the transport's read budget and send queue limit apply.
+    pub has_lane_limits: bool,
     pub cpu_costs: CpuCosts,
     /// The share of the consensus steps that do not wait for their WAL sync.
     pub sync_overlap_probability: f64,
@@ -57,6 +59,7 @@ impl ClusterConfig {
                 ..TestConfig::default()
             },
             wan: None,
+            has_lane_limits: false,
             cpu_costs: CpuCosts::default(),
             sync_overlap_probability: 0.0,
             message_delay: build_range(10),

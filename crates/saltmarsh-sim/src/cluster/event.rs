@@ -9,7 +9,7 @@ use saltmarsh_engine::Task;
 
 use super::NodeIndex;
 use super::wan::{Flow, Segment};
-use crate::Payload;
+use crate::{Lane, Payload};
 
 /// An input of one process.
 pub(super) enum Input {
@@ -23,6 +23,8 @@ pub(super) enum Input {
         connection_id: u64,
         payload: Rc<Payload>,
     },
+    /// The lane has messages that wait for its read budget.
+    Read(Lane),
     Timer(Task),
 }
 

@@ -7,6 +7,7 @@ mod config;
 mod cpu;
 mod event;
 mod inspect;
+mod lane_limits;
 mod lifecycle;
 mod network;
 mod process;
@@ -29,6 +30,7 @@ use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId};
 pub use self::config::ClusterConfig;
 pub use self::cpu::{CpuCosts, HostLoad};
 use self::event::{Event, EventQueue, Input};
+use self::lane_limits::LaneReader;
 pub use self::lifecycle::DiskFault;
 use self::network::Network;
 pub use self::network::{Envelope, FilterAction, FilterId, LinkState, SentMessage};
@@ -45,6 +47,8 @@ struct Node {
     config: EngineConfig,
     disk: MemoryFileSystem,
     process: Option<Box<Process>>,
+    /// By lane. It is empty without [`ClusterConfig::has_lane_limits`].
+    readers: Vec<LaneReader>,
     clock_offset_ms: i64,
     /// The latest epoch whose validator set catch-up has reported to the transport.
     authenticated_epoch: Epoch,
@@ -120,6 +124,7 @@ impl Cluster {
             config,
             disk,
             process: None,
+            readers: Vec::new(),
             clock_offset_ms: 0,
             authenticated_epoch: Epoch(0),
             has_disk_fault: false,

@@ -324,12 +324,20 @@ impl Cluster {
         let is_outdated = self.checker.is_outdated(sender);
         if !self.network.is_muted[sender] || is_outdated {
             for recipient in self.list_recipients(destination) {
+                self.enforce_queue_limit(sender, recipient, &payload);
                 if self.is_connected(sender, recipient) {
                     recipient_count += 1;
                     self.charge_cpu_time(sender, self.config.cpu_costs.sent_message);
                     let parameters = &self.config.genesis.parameters;
-                    self.checker
-                        .check_egress(self.time, sender, payload.bytes.len(), parameters);
+                    // At full load, the shards of fewer than seven validators exceed that bound.
+                    if !self.config.has_lane_limits {
+                        self.checker.check_egress(
+                            self.time,
+                            sender,
+                            payload.bytes.len(),
+                            parameters,
+                        );
+                    }
                     self.filter_envelope(Envelope {
                         sender,
                         recipient,

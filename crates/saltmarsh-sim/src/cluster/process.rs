@@ -73,6 +73,7 @@ impl Cluster {
             received_counts: Default::default(),
             connected_peers: BTreeSet::new(),
         });
+        self.create_readers(node);
         self.schedule_tasks(&mut process);
         self.nodes[node].process = Some(process);
     }
@@ -124,6 +125,7 @@ impl Cluster {
     }
 
     pub(super) fn handle_input(&mut self, node: NodeIndex, process_id: u64, input: Input) {
+        let input = self.buffer_input(node, input);
         match &mut self.nodes[node].process {
             Some(process) if process.id == process_id => match &mut process.deferred_inputs {
                 Some(inputs) => inputs.push(input),
@@ -184,6 +186,11 @@ impl Cluster {
                 payload,
             } => {
                 if self.network.get_connection_id(sender, node) == Some(connection_id) {
+                    self.receive_payload(process, sender, &payload)?;
+                }
+            }
+            Input::Read(lane) => {
+                for (sender, payload) in self.read_lane(node, process.id, lane) {
                     self.receive_payload(process, sender, &payload)?;
                 }
             }
@@ -331,6 +338,14 @@ impl Cluster {
                 .driver
                 .set_sync_overlap(self.random.random_bool(probability));
         }
+        if task == Task::Relay {
+            let relay = &mut process.driver.components_mut().relay;
+            relay.record_queued_bytes(|peer| {
+                let recipients = self.find_nodes(peer).iter();
+                let get_bytes = |&recipient| self.get_queued_bytes(node, recipient, Lane::Batch);
+                recipients.map(get_bytes).sum()
+            });
+        }
         let output = process.driver.run_task(now, task)?;
 
         let counters = [earlier_counters, process.components().validator.counters()];
@@ -364,6 +379,7 @@ impl Cluster {
             TaskOutput::Consensus(output) => self.dispatch_step_output(process, output),
             TaskOutput::Sync(output) => self.dispatch_sync_output(process, output),
             TaskOutput::Relay(output) => {
+                self.grant_bytes(node, Lane::Batch, &output.read_grants);
                 for (peer, message) in output.messages {
                     let payload = Payload::from_bytes(Lane::Batch, message.to_bytes());
                     self.emit_payload(node, Destination::Peer(peer), payload);
@@ -402,13 +418,14 @@ impl Cluster {
         }
         self.checker
             .check_step(node, &components.validator, &components.services, &output);
+        self.apply_consensus_grants(node, &output.read_grants);
         for (destination, message) in output.messages {
             self.emit_payload(node, destination, Payload::from_message(message));
         }
         self.checker.check_step_votes(node);
         // A step that has more to do has not judged its timers yet.
         if let Some(consensus) = components.validator.get_consensus()
-            && consensus.get_deadline() > self.time - process.started_at
+            && components.validator.get_deadline() > self.time - process.started_at
         {
             self.checker
                 .check_finalization_timer(self.time, node, consensus);

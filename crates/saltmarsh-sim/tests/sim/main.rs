@@ -3,6 +3,7 @@
 mod censorship;
 mod disturbances;
 mod durability;
+mod faults_under_load;
 mod known_failures;
 mod large_blocks;
 mod leaders;

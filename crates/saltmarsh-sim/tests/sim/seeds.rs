@@ -5,6 +5,7 @@ use std::thread::available_parallelism;
 
 use saltmarsh_sim::{Campaign, CampaignReport, RunOptions, run_seed};
 use saltmarsh_types::Outcome;
+use saltmarsh_types::ProtocolVersion;
 
 const MAX_THREAD_COUNT: usize = 8;
 
@@ -69,11 +70,11 @@ fn promises_hold_with_holds_and_each_of_their_outcomes_occurs() {
 fn default_campaign_alternates_the_protocol_versions_and_holds() {
     let with_holds = RunOptions {
         has_holds: true,
-        ..build_options(5)
+        ..build_options(ProtocolVersion::LATEST.0)
     };
     let cases = [
         with_holds,
-        build_options(5),
+        build_options(ProtocolVersion::LATEST.0),
         build_options(4),
         build_options(3),
     ];
