@@ -23,7 +23,7 @@
   knows, including its peer cache. That also works while it recovers, when operators need its status.
 - *Reload the keys once per second.* A client then failed just after a key rotation, which an existing test caught. A newly named key is now read at once.
 - *Accept the key of the epoch that the validator states.* That would serve a lagging validator, but keep a stolen key valid forever. The client names the key instead.
-- *Fail unless f + 1 validators answer.* An operator could then not read the last running validator. The client waits up to 2 s instead.
+- *Fail unless f + 1 validators answer.* An operator could then not read the last running validator. The client waits up to 2 s instead, [except with a participant's tokens](bugs/token-sent-after-probe-timeout.md).
 
 **Load.** Signatures and transitions for clients without a token run on a low-priority thread, with their own queue and memory. They use no lock of the voting key.
 

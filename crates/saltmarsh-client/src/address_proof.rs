@@ -52,7 +52,7 @@ impl AddressVerifier for SharedState {
                 let download = client.download_transitions(probe, signed.proof.epoch).await;
                 Ok((signed, download))
             };
-            let probe_epochs = client.probe_epochs().map(Ok);
+            let probe_epochs = client.probe_epochs();
             let ((mut signed, download), ()) = tokio::try_join!(first_exchange, probe_epochs)?;
             let set = client.validator_set();
             // A validator that is behind signs with a key that the latest set may have replaced.
@@ -165,7 +165,10 @@ impl Client {
 
     /// Follows the transitions of the endpoints, until f + 1 have proven their addresses and have no
     /// later ones, all have answered or failed, or each has had [`PROBE_TIMEOUT`] to answer.
-    async fn probe_epochs(&self) {
+    ///
+    /// The last two cases fail for a participant's tokens, if the client lists enough validators for f + 1
+    /// honest answers. An operator must be able to read a validator while the others are down.
+    async fn probe_epochs(&self) -> Result<(), VerificationError> {
         let mut probed_at = self.shared.epochs_probed_at.lock().await;
         let endpoints = self.shared.dispatch.pool.list_endpoints();
         if endpoints.len() < MIN_ANSWER_COUNT
@@ -173,7 +176,7 @@ impl Client {
             || probed_at.is_some_and(|time| time.elapsed() < PROBE_LIFETIME)
             || self.refresh_latest_block().await
         {
-            return;
+            return Ok(());
         }
         let probe_endpoint = async |probe: Endpoint| {
             let signed = request_proof(&probe, None).await.ok()?;
@@ -210,10 +213,21 @@ impl Client {
             match tokio::time::timeout_at(deadline, attempts.next()).await {
                 Ok(Some(answer)) => answer_count += usize::from(answer.is_some()),
                 Err(_) if !unasked.is_empty() => spare_count = endpoints.len(),
-                // A validator must remain usable while the others are down.
+                Ok(None) | Err(_) if self.requires_probe_answers() => {
+                    return Err(VerificationError::Unproven(format!(
+                        "only {answer_count} of the required {required_count} validators confirm that the address is current"
+                    )));
+                }
                 Ok(None) | Err(_) => break,
             }
         }
         *probed_at = Some(Instant::now());
+        Ok(())
+    }
+
+    fn requires_probe_answers(&self) -> bool {
+        let max_faulty = self.validator_set().max_faulty().max(1);
+        self.shared.options.credential_files.has_participant_tokens
+            && self.list_confirming_validators().len() > 2 * max_faulty
     }
 }

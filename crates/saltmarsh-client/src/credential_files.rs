@@ -18,6 +18,8 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 pub struct CredentialFiles {
     token_files: BTreeMap<ValidatorId, Arc<WatchedFile>>,
     ca_file: Option<Arc<WatchedFile>>,
+    /// Whether the configuration names a participant and its tokens. Other tokens can be an operator's.
+    pub(crate) has_participant_tokens: bool,
 }
 
 impl CredentialFiles {

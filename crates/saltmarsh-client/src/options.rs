@@ -84,6 +84,8 @@ impl ClientOptions {
             entries = list_local_endpoints(&file.genesis_file)?;
         }
         let (mut endpoints, mut files) = (Vec::new(), CredentialFiles::default());
+        files.has_participant_tokens = file.participant.is_some()
+            && (file.endpoints.iter()).any(|entry| entry.token_file.is_some());
         for EndpointEntry {
             validator,
             url,

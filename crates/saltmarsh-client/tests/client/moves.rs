@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use saltmarsh_client::api::files;
 use saltmarsh_client::*;
 
 use crate::mock::Behavior;
@@ -232,6 +233,36 @@ async fn retired_key_at_a_previous_address_gets_no_token() {
             .await;
         assert!(!has_received_token(&fixture, PREVIOUS_INDEX));
         assert_eq!(result.is_ok(), key_generation == 0, "{result:?}");
+    }
+}
+
+/// Only an operator must be able to read the last running validator without a `url`.
+#[tokio::test]
+async fn participant_sends_no_token_while_too_few_validators_can_reveal_a_move() {
+    for participant in [Some(ParticipantId(0)), None] {
+        let (fixture, directory) = (start_network().await, tempfile::tempdir().unwrap());
+        let token_file = directory.path().join("token");
+        files::write_secret_file(&token_file, b"secret").unwrap();
+        let endpoints = fixture.network.list_endpoints().into_iter().take(4);
+        let entries = endpoints.map(|endpoint| files::EndpointEntry {
+            validator: endpoint.validator,
+            url: endpoint.url.filter(|_| endpoint.validator != MOVED),
+            token_file: Some(token_file.clone()),
+        });
+        let file = files::ClientFile {
+            participant,
+            endpoints: entries.collect(),
+            ..Default::default()
+        };
+        let options = ClientOptions::from_file(&file).unwrap();
+        let client = Client::new(fixture.client.genesis().clone(), options).unwrap();
+        let (client, others) = (client.pin_validator(MOVED), [0, 2, 3]);
+        fixture.network.set_behavior(others, Behavior::Reset);
+        let result = client.get_account(PAYEE).await;
+        assert_eq!(result.is_ok(), participant.is_none(), "{result:?}");
+        assert_eq!(has_received_token(&fixture, PREVIOUS_INDEX), result.is_ok());
+        fixture.network.set_behavior(others, Behavior::Honest);
+        assert_eq!(client.get_account(PAYEE).await.unwrap().balance, 5);
     }
 }
 
