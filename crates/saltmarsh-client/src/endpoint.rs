@@ -54,6 +54,9 @@ pub(crate) struct Health {
     pub round_trip: Duration,
 }
 
+/// The contents of the CA and token files, once they have changed.
+pub(crate) type CredentialVersion = (Option<Arc<str>>, Option<HeaderValue>);
+
 pub(crate) struct Endpoint {
     pub validator: ValidatorId,
     pub url: String,
@@ -155,6 +158,11 @@ impl Endpoint {
     fn get_changed_authorization(&self) -> Option<HeaderValue> {
         let is_valid = |token: &str| !token.is_empty() && build_authorization(token).is_ok();
         build_authorization(&self.token_file.as_ref()?.get_changed_contents(is_valid)?).ok()
+    }
+
+    pub fn get_credential_version(&self) -> CredentialVersion {
+        let certificates = self.settings.get_changed_certificates();
+        (certificates, self.get_changed_authorization())
     }
 
     pub fn with_verifier(self, verifier: Option<SharedVerifier>) -> Self {

@@ -17,7 +17,7 @@ use self::reader::StreamReader;
 pub(crate) use self::writer::StreamEntry;
 use self::writer::{StreamBody, StreamKind, StreamWriter};
 use crate::client::SharedState;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{CredentialVersion, Endpoint};
 
 /// The `wait_ms` of each attempt. An outstanding one is answered as soon as a stall ends.
 pub(crate) const LONG_POLL_TIME: Duration = Duration::from_secs(30);
@@ -34,6 +34,8 @@ pub(crate) struct Link {
     client: Weak<SharedState>,
     /// The latest duplex stream, and when its request started.
     duplex: Option<(Arc<StreamWriter>, Instant)>,
+    /// That with which `duplex` was started.
+    credential_version: CredentialVersion,
     has_duplex_worked: bool,
     /// The latest group, and when its request starts.
     group: Option<(Arc<StreamWriter>, Instant)>,
@@ -47,6 +49,7 @@ impl Link {
             endpoint,
             client,
             duplex: None,
+            credential_version: CredentialVersion::default(),
             has_duplex_worked: false,
             group: None,
             was_used: true,
@@ -59,6 +62,11 @@ impl Link {
         let append_batch = |stream: &StreamWriter, entry| {
             stream.append_batch(entry, needs_certificates, now).err()
         };
+        let credential_version = self.endpoint.get_credential_version();
+        if self.credential_version != credential_version {
+            self.credential_version = credential_version;
+            self.duplex.iter().for_each(|(duplex, _)| duplex.close());
+        }
         if let Some((duplex, _)) = &self.duplex {
             let Some(unsent) = append_batch(duplex, entry) else {
                 self.has_duplex_worked = true;

@@ -3,11 +3,13 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener};
+use std::time::Duration;
 
 use saltmarsh_api::files::{ClientFile, write_secret_file};
-use saltmarsh_client::{AccountId, Client, ValidatorId};
+use saltmarsh_client::{AccountId, Client, ClientOptions, Participant, ValidatorId};
 use saltmarsh_devnet::PortReservation;
 use saltmarsh_node::{AccessScope, AccessTokens, NodeConfig};
+use saltmarsh_types::testing::build_transfer;
 
 use crate::support::{Network, build_command, wait_until};
 
@@ -62,6 +64,46 @@ fn running_client_uses_replaced_token_and_ca_files() {
     wait_for_error("invalid peer certificate");
     fs::write(ca_file, certificates).unwrap();
     wait_until(|| read_account().is_ok());
+}
+
+#[test]
+fn open_batch_stream_ends_with_its_token_or_ca_file() {
+    let ((mut network, _), (other_network, _)) = (generate_tls_network(), generate_tls_network());
+    network.start_validators();
+    let config_file = network.get_path("client.toml");
+    let file = ClientFile::read(&config_file).unwrap();
+    let other_ca = fs::read(other_network.generated.layout.get_tls_ca_file()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (path, replacement) in [
+        (file.ca_file.as_ref().unwrap(), other_ca),
+        (
+            file.endpoints[0].token_file.as_ref().unwrap(),
+            vec![b'0'; 64],
+        ),
+    ] {
+        let options = ClientOptions {
+            submit_timeout: Duration::from_secs(10),
+            ..ClientOptions::from_file(&file).unwrap()
+        };
+        let client = Client::new(network.generated.genesis.clone(), options).unwrap();
+        let bank = Participant::from_client(client, &config_file).unwrap();
+        let transfers = [build_transfer(0, 700, 1)];
+        let sign_batch = || {
+            let id = runtime.block_on(bank.client().generate_batch_id());
+            bank.sign_transfers(id.unwrap(), &transfers).unwrap()
+        };
+        let submit_batch = |batch| runtime.block_on(bank.client().submit_batch(&batch));
+        for _ in 0..5 {
+            submit_batch(sign_batch()).unwrap();
+        }
+        let (batch, balance) = (sign_batch(), network.get_balance(700));
+        let contents = fs::read(path).unwrap();
+        fs::write(path, replacement).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        submit_batch(batch).unwrap_err();
+        fs::write(path, contents).unwrap();
+        assert_eq!(network.get_balance(700), balance, "{}", path.display());
+    }
 }
 
 #[test]
