@@ -103,10 +103,14 @@ impl Client {
 
     /// Returns a client that opens its sessions with the `key` of `signer`. A session has one participant's
     /// scope, so that is a separate client if this one belongs to another signer.
+    ///
+    /// Only an offline key prefers a session to a configured token, whose share a thief can exhaust.
     pub(crate) fn with_session_key(self, signer: ParticipantId, key: Arc<dyn Signer>) -> Self {
-        let keys = self.shared.dispatch.pool.session_keys.as_ref();
-        if keys.is_none_or(|keys| keys.add_key(signer, key.clone())) || self.check_chain().is_err()
-        {
+        let is_usable = match self.shared.options.uses_sessions() {
+            true => (self.shared.dispatch.pool.session_keys).add_key(signer, key.clone()),
+            false => signer.get_offline_key_owner().is_none(),
+        };
+        if is_usable || self.check_chain().is_err() {
             return self;
         }
         let options = ClientOptions {
@@ -126,7 +130,8 @@ impl Client {
         inherited.add_history(&binding.get_history());
         _ = binding.get_tip().map(|tip| inherited.add_block(&tip, None));
         client.pinned_validator = self.pinned_validator;
-        client.with_session_key(signer, key)
+        (client.shared.dispatch.pool.session_keys).add_key(signer, key);
+        client
     }
 
     /// Returns the client that the TOML file at `path` describes.
@@ -182,7 +187,7 @@ impl Client {
                 }
             }
             // A validator soon closes a connection without a session.
-            if (dispatch.pool.session_keys.as_ref()).is_some_and(|keys| keys.has_signer()) {
+            if dispatch.pool.session_keys.has_signer() {
                 let _ = self.get_finalized_height().await;
             }
         };

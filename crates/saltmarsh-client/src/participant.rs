@@ -276,7 +276,8 @@ impl Participant {
             .run_signer(move || sign_and_verify(&signer, &message))
             .await?;
         // The rotation ends the sessions of the old key, possibly before its acknowledgement.
-        if let Some(keys) = &self.client.shared.dispatch.pool.session_keys {
+        let keys = &self.client.shared.dispatch.pool.session_keys;
+        if keys.has_signer() {
             keys.propose_key(Arc::new(new_key.clone()));
         }
         self.send_operation(Operation::RotateParticipantKey {

@@ -17,7 +17,7 @@ pub(crate) struct Pool {
     configured: Vec<EndpointOptions>,
     credential_files: CredentialFiles,
     /// `None` if any endpoint has a token.
-    pub session_keys: Option<Arc<SessionKeys>>,
+    pub session_keys: Arc<SessionKeys>,
     /// For the endpoints without a `url`, if they have a token or a session.
     pub verifier: SharedVerifier,
     pub chain_guard: SharedChainGuard,
@@ -47,9 +47,9 @@ impl Pool {
             options.ca_certificates.as_deref(),
             options.credential_files.clone(),
         );
-        let session_keys = SessionKeys::new(*genesis.network_id(), options.session_key.clone());
+        let source = (options.session_key.clone()).filter(|_| options.uses_sessions());
         let pool = Self {
-            session_keys: options.uses_sessions().then(|| session_keys.into()),
+            session_keys: SessionKeys::new(*genesis.network_id(), source).into(),
             inaccessible,
             verifier: SharedVerifier::default(),
             chain_guard: SharedChainGuard::default(),

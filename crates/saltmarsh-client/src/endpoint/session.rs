@@ -96,9 +96,9 @@ impl SessionSlot {
 }
 
 impl Endpoint {
-    pub fn with_sessions(self, keys: Option<Arc<SessionKeys>>) -> Arc<Self> {
+    pub fn with_sessions(self, keys: Arc<SessionKeys>) -> Arc<Self> {
         Arc::new_cyclic(|endpoint| Self {
-            sessions: keys.map(|keys| SessionSlot {
+            sessions: Some(SessionSlot {
                 endpoint: endpoint.clone(),
                 keys,
                 current: Mutex::default(),
@@ -132,10 +132,9 @@ impl Endpoint {
                     Some(result.inspect_err(|error| observation.report_unsent(&self.url, error))?);
             }
         }
-        let authorization = match &session {
-            Some(session) => session.authorization.clone().ok(),
-            None => self.get_authorization(),
-        };
+        let authorization = (session.as_ref())
+            .and_then(|session| session.authorization.clone().ok())
+            .or_else(|| self.get_authorization());
         let result = self
             .start_exchange(request, build_body, authorization.as_ref(), observation)
             .await;

@@ -139,7 +139,7 @@ async fn session_ends_with_a_rotation_to_another_key_and_back() {
 /// The thief has the signing key, and possibly the participant's token too.
 #[tokio::test]
 async fn offline_key_suspends_a_participant_whose_thief_uses_its_whole_share() {
-    for (has_stolen_token, uses_token) in [(false, false), (false, true)] {
+    for (has_stolen_token, uses_token) in [(false, false), (false, true), (true, true)] {
         let cluster = start_protected_validator(|api| {
             (api.max_connections, api.max_concurrent_requests) = (None, 512);
         })
