@@ -120,11 +120,36 @@ With all of them, at a load average of 150 to 190:
 With ten million payments in the record, all inside the duplicate window, the first version paid 100 rows in 0.36 to 0.51 s over eight runs, at a load average of 41 to 48.
 Release 0.4.0 took 8.0 to 10.5 s without references, and 0.11 to 0.22 s with UUIDs, for which it searched no payments.
 
+## Payments that return without their references
+
+Several double payments had been listed as limits. Each was examined for two histories that give a program the same input, but need different results.
+
+| Case | Result |
+|---|---|
+| A dated copy after the window | Refused. An equal registration counts at any age, and a row is compared with the year from its date. A gap after that date needs `--allow-duplicate`. |
+| An undated copy after the window | A limit. January's payroll, sent again in February, has the bytes and the chain of February's equal payroll. |
+| A run with changed references | Refused in the window. The registration's `original_reference` is a hash of the run tag and the sorted accounts and amounts. Comparing settled rows instead would miss a run with rejected rows or rows in flight. It costs `--allow-duplicate` for two equal invoices that are each a whole file. Runs of release 0.5.0, and of protocol versions below 5, have no such hash. |
+| One changed reference among other rows | A limit. It equals a second invoice of that amount. |
+| An equal payroll with an unfinished run's ID | Refused after the window, unless `--resume-old-run` is given, or references or dates show that it is the same file. |
+| A single transfer without a reference | Refused. The record lacks those, so the run reads the feed, from the latest blocks back. At 25,000 transfers per second the window has 10^10 entries, so it stops after 32 pages, and warns. A complete check needs them in the record. |
+| Sorted equal rows swap their statuses | A limit. Sorting two rows gives the same bytes as correcting their swapped notes, and the chain has no notes. The accounts get the right amounts either way. |
+| `rejected` while another host retries | A limit. A batch in flight leaves the chain equal to one without it. The row's reference still prevents a second payment. |
+| A file is edited after its registration was reversed | Beyond the window, the chain equals one on which the file was never sent, and it is an undated copy. |
+| A cancelled or altered row of an old queue | A limit. The queue of an application that cancelled the payment equals that of one that did not, and release 0.3.0 stored no checksum. Pruned blocks and old programs are likewise invisible. |
+| Different files run simultaneously | **Open.** It is an expected failure, and no limit. |
+
+For that last case, these designs were examined, and none was built:
+
+- **A shared lock reference in a linked group.** The guard would serialize the runs, but one row without funds would reject its whole group.
+- **Publishing each row's fingerprint before paying.** It needs about one zero transfer for 12 rows, all in a customer's statement.
+- **Waiting until every earlier run has finished or its batches have expired.** The chain shows neither the end of a run nor its resumption, so each invocation would need a lease.
+  A killed command would delay all other runs by the lifetime of a batch.
+- **A guard that also fails after a payment with equal accounts and amount.** The run would repeat its duplicate check, as it does for contended references. This is the smallest complete fix, and needs a ledger rule.
+
 ## What remains
 
 - Equal rows without references are interchangeable. If one of two is rejected, sorting the file can swap their statuses, and thus their notes in the results.
 - The digest has both readings of an ambiguous date. A spreadsheet that turns `2027-01-08` into `08/01/2027` causes a refusal until the mapping sets `date_order`.
-- The record has no transfers without a reference, because the chain does not prove that list complete. The duplicate check misses them.
 - While a killed process has a retry in flight, another host reports the earlier rejection. Paying the row under its reference is still safe.
 - After a restart has reversed a registration, its file can be edited. Only the duplicate window then protects a row that was copied from its earlier results.
 - If two equal rows of one run are copied to two new runs, the second is refused until `--allow-duplicate` is given. The comparison of equal prefixes causes that.

@@ -1764,7 +1764,7 @@ def verify_evidence(data: bytes, anchor: TrustAnchor) -> JsonObject:
 # Command line
 
 DEFAULT_MAX_PROOF_MIB = 32
-MAX_MESSAGE_SIZE = 2**26
+MAX_MESSAGE_SIZE = 2**29
 MAX_JSON_SIZE = 2**27
 MAX_CHAIN_SIZE = 2**28
 
@@ -1779,6 +1779,7 @@ def parse_reference(text: str) -> uuid.UUID:
     """Return the UUID that `text` spells or derives (docs/participants/payment-files.md)."""
     parts = (normalize_number(part.strip()) for part in text.split("\x1f"))
     text = "\x1f".join(parts)
+    text = re.sub(r"\A([0-9]{32})\.0\Z", r"\1", text)
     hyphenated = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
     if re.fullmatch(rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{hyphenated}|\{{{hyphenated}\}}", text):
         return uuid.UUID(text)

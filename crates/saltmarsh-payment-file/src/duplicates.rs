@@ -9,31 +9,43 @@ use saltmarsh_client::outbox::{
 use saltmarsh_types::{Reference, Transfer};
 
 use crate::identity::{ReferencePrefix, get_reference_prefix, get_run_tag};
+use crate::input::Row;
 
 /// It covers a weekend with two holidays, and is shorter than a weekly schedule.
 pub const DEFAULT_DUPLICATE_WINDOW_HOURS: u32 = 120;
+
+/// A date before 2000 is a marker, such as SEPA's 1999-01-01 for "at once".
+const MIN_DATE_MS: u64 = 946_684_800_000;
+/// A date that precedes a payment by more than a year is a constant of the export, and not its due date.
+const MAX_PAYMENT_DELAY_MS: u64 = 365 * 24 * 3_600_000;
+
+/// Returns the latest reading of the execution date of `row`, if that can distinguish its payment.
+pub fn find_date_ms(row: &Row) -> Option<u64> {
+    Some(row.execution_time.latest_ms).filter(|&time_ms| time_ms >= MIN_DATE_MS)
+}
 
 /// A row that would be sent.
 #[derive(Debug, Clone, Copy)]
 pub struct Candidate<'a> {
     pub row_index: usize,
-    pub transfer: &'a Transfer,
-    /// The own reference of `transfer`, or else the derived one.
+    pub row: &'a Row,
+    /// The own reference of `row`, or else the derived one.
     pub reference: &'a Reference,
     /// Whether the run that has derived the reference has attempted this payment.
     pub is_rejected_in_source: bool,
     /// Whether the row is copied from results, and its reference was attempted with another payee. An
     /// export can have paid it to the new payee, under a reference that includes that account.
     pub has_corrected_payee: bool,
+    pub has_attempts: bool,
 }
 
 impl Candidate<'_> {
     pub fn build_payment(&self) -> Payment {
-        build_payment(self.transfer, *self.reference)
+        build_payment(&self.row.transfer, *self.reference)
     }
 
     pub fn has_own_reference(&self) -> bool {
-        self.transfer.reference.is_some()
+        self.row.transfer.reference.is_some()
     }
 
     /// Returns the prefix of the run that has derived the reference, if any. A reference that is copied
@@ -41,6 +53,11 @@ impl Candidate<'_> {
     fn find_source(&self) -> Option<ReferencePrefix> {
         (!self.has_own_reference() || self.build_payment().has_derived_reference())
             .then(|| get_reference_prefix(*self.reference))
+    }
+
+    /// Whether nothing shows that the row is taken from an earlier run, together with its reference.
+    pub fn is_new(&self) -> bool {
+        !self.has_attempts && (!self.has_own_reference() || self.find_source().is_none())
     }
 
     fn build_query(&self) -> ContentQuery {
@@ -74,8 +91,8 @@ impl DuplicateSearch {
         }
     }
 
-    /// Returns, by row index, the latest payment in a candidate's window that has its payer, payee and
-    /// amount. It omits the payments that are known to be other ones: both references were chosen by the
+    /// Returns, by row index, the latest payment that has a candidate's payer, payee and amount, if it is
+    /// in its window or follows its date. It omits the payments that are known to be other ones: both references were chosen by the
     /// user, or one run lists both as rows.
     ///
     /// Equal prefixes do not show the latter. If a restart reverses a registration, its file can be
@@ -106,12 +123,24 @@ impl DuplicateSearch {
                 batch_tag != run_tag && !is_other_row && !found.is_registration()
             };
             let queries = group.iter().map(|candidate| candidate.build_query());
+            let dates = group
+                .iter()
+                .filter_map(|candidate| find_date_ms(candidate.row));
             let payments = outbox
-                .find_equal_payments(status, queries.collect(), start_ms, is_match)
+                .find_equal_payments(
+                    status,
+                    queries.collect(),
+                    dates.fold(start_ms, u64::min),
+                    is_match,
+                )
                 .await?;
             matches.extend(group.iter().filter_map(|candidate| {
                 let found = payments.get(&candidate.build_query())?;
-                Some((candidate.row_index, *found))
+                let delay_ms = find_date_ms(candidate.row)
+                    .and_then(|date_ms| found.timestamp_ms().checked_sub(date_ms));
+                (found.timestamp_ms() >= start_ms
+                    || delay_ms.is_some_and(|delay_ms| delay_ms <= MAX_PAYMENT_DELAY_MS))
+                .then_some((candidate.row_index, *found))
             }));
         }
         matches.sort_unstable_by_key(|(row_index, _)| *row_index);

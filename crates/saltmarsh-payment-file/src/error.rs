@@ -51,13 +51,32 @@ pub enum RunError {
         remedy: DuplicateRemedy,
     },
     #[error(
-        "the run with tag {run_tag} was registered with the same payments at {}, and may be paying them. To continue it, use its --run-id, with --retry-rejected if rows were rejected. If these are new payments, add --allow-duplicate",
+        "the run with tag {run_tag} was registered with the same payments at {}, and may have paid them or be paying them. To continue it, use its --run-id, with --retry-rejected if rows were rejected. If these are new payments, add --allow-duplicate",
         format_timestamp(*timestamp_ms)
     )]
     EqualRun {
         run_tag: BatchTag,
         timestamp_ms: u64,
     },
+    #[error(
+        "the run with tag {run_tag} was registered at {} with the same accounts and amounts, but with other references or dates. A spreadsheet can have changed those. If these are new payments, add --allow-duplicate",
+        format_timestamp(*timestamp_ms)
+    )]
+    SimilarRun {
+        run_tag: BatchTag,
+        timestamp_ms: u64,
+    },
+    /// Each line number, with a description of the transfer that its row could repeat.
+    #[error("{} rows have the payer, payee and amount of transfers without a reference. {remedy}", errors.len())]
+    EqualTransfers {
+        errors: Vec<(usize, String)>,
+        remedy: DuplicateRemedy,
+    },
+    #[error(
+        "its run ID was registered at {}, and that run is unfinished. Without references or dates, the file can also be a later one with equal payments. If these are new payments, use a new --run-id. To finish the old run, add --resume-old-run",
+        format_timestamp(*timestamp_ms)
+    )]
+    OldRun { timestamp_ms: u64 },
     #[error(
         "the duplicate check cannot read the payments up to height {gap_end}, which are pruned and can be in its window; if the rows are new payments, add --allow-duplicate"
     )]
@@ -84,8 +103,10 @@ impl RunError {
             Self::EqualPayments { matches, .. } => &matches[..],
             _ => &[],
         };
-        let legacy_errors = match self {
-            Self::LegacyPayments(errors) | Self::LegacyReferences(errors) => &errors[..],
+        let other_errors = match self {
+            Self::LegacyPayments(errors)
+            | Self::LegacyReferences(errors)
+            | Self::EqualTransfers { errors, .. } => &errors[..],
             _ => &[],
         };
         let errors = matches.iter().map(|(line_number, found)| {
@@ -97,6 +118,6 @@ impl RunError {
             );
             (*line_number, message)
         });
-        errors.chain(legacy_errors.iter().cloned())
+        errors.chain(other_errors.iter().cloned())
     }
 }

@@ -46,6 +46,12 @@ pub fn compute_digest_tag(run_tag: BatchTag, payments_digest: &Digest) -> BatchT
     ))
 }
 
+/// Returns the `original_reference` of the registration that binds `run_tag` to `contents_digest`.
+pub fn compute_contents_reference(run_tag: BatchTag, contents_digest: &Digest) -> Reference {
+    let digest = hash_parts(&[b"SM6:RUNC", &run_tag.0, &contents_digest.0]);
+    Reference(Builder::from_custom_bytes(truncate_bytes(&digest.0)).into_uuid())
+}
+
 fn truncate_bytes<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
     std::array::from_fn(|index| bytes[index])
 }
@@ -111,6 +117,8 @@ pub struct RunIdentity {
     /// It covers the payments, but not their order, notes or message. Two messages that differ
     /// only in their IDs are thus equal runs.
     pub payments_digest: Digest,
+    /// It covers only the accounts and amounts.
+    pub contents_digest: Digest,
     /// By row index: the own reference, or else the derived one. All are distinct.
     pub references: Vec<Reference>,
 }
@@ -144,14 +152,15 @@ impl RunIdentity {
         sort_keys.sort_unstable();
 
         let mut references = vec![registration_reference; rows.len()];
-        let mut hasher = Hasher::new();
+        let (mut hasher, mut contents_hasher) = (Hasher::new(), Hasher::new());
         for (sorted_index, (content, reference, time, row_index)) in (1..).zip(sort_keys) {
             references[row_index] =
                 reference.unwrap_or_else(|| derive_reference(&run_key, sorted_index));
             let (payer, payee, amount) = content;
-            hasher.update(&payer.0.to_be_bytes());
-            hasher.update(&payee.0.to_be_bytes());
-            hasher.update(&amount.to_be_bytes());
+            let content =
+                u128::from(payer.0) << 96 | u128::from(payee.0) << 64 | u128::from(amount);
+            hasher.update(&content.to_be_bytes());
+            contents_hasher.update(&content.to_be_bytes());
             // The nil UUID is never an own reference.
             hasher.update(reference.map_or(Uuid::nil(), |own| own.0).as_bytes());
             hasher.update(&time.earliest_ms.to_be_bytes());
@@ -162,6 +171,7 @@ impl RunIdentity {
             run_id,
             registration_reference,
             payments_digest: hasher.finalize(),
+            contents_digest: contents_hasher.finalize(),
             references,
         })
     }

@@ -16,6 +16,7 @@ mod rows;
 mod run;
 #[cfg(test)]
 mod testing;
+mod unreferenced;
 
 pub use duplicates::DEFAULT_DUPLICATE_WINDOW_HOURS;
 pub use error::{DuplicateRemedy, RunError};

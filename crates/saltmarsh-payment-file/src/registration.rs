@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use saltmarsh_client::outbox::{BatchTag, Outbox, OutboxError, PaymentReceipt, RecordStatus};
 use saltmarsh_types::{Digest, Reference};
 
-use crate::identity::{compute_digest_tag, get_run_tag};
+use crate::identity::{RunIdentity, compute_contents_reference, compute_digest_tag, get_run_tag};
 
 /// All registrations of one participant.
 pub struct Registrations(HashMap<Reference, PaymentReceipt>);
@@ -44,13 +44,38 @@ impl Registrations {
         own: Option<&PaymentReceipt>,
         min_timestamp_ms: u64,
     ) -> Option<&PaymentReceipt> {
-        let is_match = |found: &&PaymentReceipt| {
-            let run_tag = get_run_tag(found.payment.reference);
+        self.find_earlier_run(own, min_timestamp_ms, |found, run_tag| {
+            found.batch_tag() == compute_digest_tag(run_tag, payments_digest)
+        })
+    }
+
+    /// Like [`Self::find_equal_run`], for a run with the accounts and amounts of `identity`, but with
+    /// other references or dates.
+    pub fn find_similar_run(
+        &self,
+        identity: &RunIdentity,
+        own: Option<&PaymentReceipt>,
+        min_timestamp_ms: u64,
+    ) -> Option<&PaymentReceipt> {
+        self.find_earlier_run(own, min_timestamp_ms, |found, run_tag| {
+            let reference = compute_contents_reference(run_tag, &identity.contents_digest);
+            found.payment.options.original_reference == Some(reference)
+                && found.batch_tag() != compute_digest_tag(run_tag, &identity.payments_digest)
+        })
+    }
+
+    fn find_earlier_run(
+        &self,
+        own: Option<&PaymentReceipt>,
+        min_timestamp_ms: u64,
+        is_match: impl Fn(&PaymentReceipt, BatchTag) -> bool,
+    ) -> Option<&PaymentReceipt> {
+        let matches = self.0.values().filter(|found| {
             found.timestamp_ms() >= min_timestamp_ms
                 && own.is_none_or(|own| found.receipt.cursor < own.receipt.cursor)
-                && found.batch_tag() == compute_digest_tag(run_tag, payments_digest)
-        };
-        (self.0.values().filter(is_match)).max_by_key(|found| found.receipt.cursor)
+                && is_match(found, get_run_tag(found.payment.reference))
+        });
+        matches.max_by_key(|found| found.receipt.cursor)
     }
 }
 

@@ -60,10 +60,11 @@ impl<'a> Rows<'a> {
     pub fn list_candidates(&self) -> Vec<Candidate<'_>> {
         let build_candidate = |row_index: usize| Candidate {
             row_index,
-            transfer: &self.file.rows[row_index].transfer,
+            row: &self.file.rows[row_index],
             reference: &self.identity.references[row_index],
             is_rejected_in_source: self.rejected_source_rows.contains(&row_index),
             has_corrected_payee: self.corrected_rows.contains(&row_index),
+            has_attempts: *self.get_state(row_index) != RowState::UNATTEMPTED,
         };
         Vec::from_iter(self.list_open_rows().into_iter().map(build_candidate))
     }

@@ -11,17 +11,18 @@ use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::{
     Outbox, OutboxError, Payment, PaymentReceipt, PaymentRequest, RecordStatus,
 };
-use saltmarsh_types::{Digest, Height, TransferOptions};
+use saltmarsh_types::{Digest, Height, ProtocolVersion, TransferOptions};
 
-use crate::duplicates::DuplicateSearch;
+use crate::duplicates::{Candidate, DuplicateSearch, find_date_ms};
 use crate::error::{DuplicateRemedy, RunError};
-use crate::identity::{RunId, RunIdentity, get_run_tag};
-use crate::input::PaymentFile;
+use crate::identity::{RunId, RunIdentity, compute_contents_reference, get_run_tag};
+use crate::input::{PaymentFile, Row};
 use crate::legacy::check_legacy_payments;
 use crate::registration::Registrations;
-use crate::results::write_results;
+use crate::results::{format_timestamp, write_results};
 use crate::row_state::{RowCounts, RowState};
 use crate::rows::{Rows, get_attempt};
+use crate::unreferenced::{UnreferencedTransfers, is_block_before};
 
 /// A further round follows only if another command had an open row's reference rejected meanwhile.
 const MAX_SEND_ROUNDS: usize = 5;
@@ -40,6 +41,8 @@ pub struct RunOptions {
     /// Sends one batch at a time, so that rows execute in line order.
     pub is_sequential: bool,
     pub duplicate_window_hours: u32,
+    /// Permits continuing a run that is older than the window, and that a later file could equal.
+    pub resume_old_run: bool,
 }
 
 /// Call [`Self::check_payments`], [`Self::register_payments`] and [`Self::send_rows`] in that order.
@@ -51,6 +54,7 @@ pub struct Run<'a> {
     /// The number of paid rows at the first lookup.
     previously_paid_count: Option<usize>,
     registration: Option<PaymentReceipt>,
+    unchecked_height: Option<Height>,
 }
 
 impl<'a> Run<'a> {
@@ -70,6 +74,7 @@ impl<'a> Run<'a> {
             rows: Rows::new(file, identity),
             previously_paid_count: None,
             registration: None,
+            unchecked_height: None,
         })
     }
 
@@ -83,6 +88,11 @@ impl<'a> Run<'a> {
 
     pub fn previously_paid_count(&self) -> usize {
         self.previously_paid_count.unwrap_or(0)
+    }
+
+    /// The height up to which the duplicate check can have missed transfers without a reference.
+    pub fn unchecked_height(&self) -> Option<Height> {
+        self.unchecked_height
     }
 
     /// By row index.
@@ -121,7 +131,8 @@ impl<'a> Run<'a> {
     async fn update_rows(&mut self) -> Result<()> {
         let status = self.outbox.update_record().await?;
         // The record can grow between these lookups. In this order, an attempt implies its registration.
-        let selects_retries = self.options.retry_rejected && self.previously_paid_count.is_none();
+        let is_first_check = self.previously_paid_count.is_none();
+        let selects_retries = self.options.retry_rejected && is_first_check;
         let has_attempts = (self.rows)
             .update_open_rows(self.outbox, &status, selects_retries)
             .await?;
@@ -147,6 +158,9 @@ impl<'a> Run<'a> {
         }
         // It comes first, because the results of the next refusal would show a paid row as `unsent`.
         self.check_duplicates(&status, &registrations).await?;
+        if is_first_check {
+            self.check_start(&status).await?;
+        }
         match !self.is_registered() && counts.has_used_references(self.options.skip_duplicates) {
             true => Err(RunError::UsedReferences),
             false => Ok(()),
@@ -177,6 +191,11 @@ impl<'a> Run<'a> {
             .map(|range| range.first_account);
         let account = first_accounts.fold(self.rows.file.rows[0].transfer.payer, Ord::min);
         let previous = self.outbox.find_payments(&[reference]).await?[0];
+        let chain = client.sync_transitions().await.map_err(OutboxError::from)?;
+        let has_options = chain.latest_validator_set().protocol_version() >= ProtocolVersion::V5;
+        let identity = &self.rows.identity;
+        let contents_reference =
+            compute_contents_reference(identity.run_tag(), &identity.contents_digest);
         let request = PaymentRequest {
             payment: Payment {
                 reference,
@@ -185,6 +204,7 @@ impl<'a> Run<'a> {
                 amount: 0,
                 options: TransferOptions {
                     message_digest: self.get_message_digest(),
+                    original_reference: has_options.then_some(contents_reference),
                     ..TransferOptions::NONE
                 },
             },
@@ -266,10 +286,7 @@ impl<'a> Run<'a> {
         if candidates.is_empty() || allow_duplicate {
             return Ok(());
         }
-        // The window of a registered run does not move, so a late retry still sees what followed.
-        let start_ms = (self.registration)
-            .map_or(status.timestamp_ms, |found| found.timestamp_ms())
-            .saturating_sub(u64::from(self.options.duplicate_window_hours) * MS_PER_HOUR);
+        let start_ms = self.compute_window_start_ms(status);
         // The paid rows that such a file lists again can have any age.
         let is_cumulative = !self.is_registered()
             && (self.options.skip_duplicates || self.count_rows().duplicate_count > 0);
@@ -295,30 +312,102 @@ impl<'a> Run<'a> {
             &self.rows.identity.payments_digest,
             self.registration.as_ref(),
         );
-        if let Some(found) = registrations.find_equal_run(digest, own, start_ms)
-            && candidates.iter().any(|row| !row.has_own_reference())
+        // The next payroll has other dates, so an equal run with dates is a copy at any age.
+        let unreferenced_rows = candidates.iter().filter(|row| !row.has_own_reference());
+        let run_start_times =
+            unreferenced_rows.map(|candidate| find_date_ms(candidate.row).map_or(start_ms, |_| 0));
+        if let Some(run_start_ms) = run_start_times.min()
+            && let Some(found) = registrations.find_equal_run(digest, own, run_start_ms)
         {
             return Err(RunError::EqualRun {
                 run_tag: get_run_tag(found.payment.reference),
                 timestamp_ms: found.timestamp_ms(),
             });
         }
+        if let Some(found) = registrations.find_similar_run(&self.rows.identity, own, start_ms)
+            && !file.is_from_results
+            && candidates.iter().any(Candidate::is_new)
+        {
+            return Err(RunError::SimilarRun {
+                run_tag: get_run_tag(found.payment.reference),
+                timestamp_ms: found.timestamp_ms(),
+            });
+        }
         let start_times = candidates.iter().map(|row| search.get_start_ms(row));
-        let start_ms = start_times.fold(start_ms, u64::min);
+        let dates = (candidates.iter()).filter_map(|candidate| find_date_ms(candidate.row));
+        let start_ms = start_times.chain(dates).fold(start_ms, u64::min);
         match status.gap_end {
-            Some(gap_end) if !self.is_block_before(gap_end, start_ms).await => {
+            Some(gap_end)
+                if !is_block_before(self.participant.client(), gap_end, start_ms).await =>
+            {
                 Err(RunError::PrunedWindow { gap_end })
             }
             _ => Ok(()),
         }
     }
 
-    /// Whether the block at `height` is known to precede `timestamp_ms`.
-    async fn is_block_before(&self, height: Height, timestamp_ms: u64) -> bool {
-        let response = self.participant.client().get_headers(height, 1).await;
-        let entry = response
-            .ok()
-            .and_then(|mut response| response.headers.pop());
-        entry.is_some_and(|entry| entry.header.timestamp_ms < timestamp_ms)
+    /// Fails if a transfer without a reference since `start_ms` equals one of `candidates`. Returns
+    /// [`Self::unchecked_height`].
+    async fn check_transfers(
+        &self,
+        candidates: &[Candidate<'_>],
+        start_ms: u64,
+        end_height: Height,
+    ) -> Result<Option<Height>> {
+        let transfers =
+            UnreferencedTransfers::load(self.participant, candidates, start_ms, end_height).await;
+        let transfers = transfers.map_err(OutboxError::from)?;
+        let errors = Vec::from_iter(candidates.iter().filter_map(|candidate| {
+            let entry = transfers
+                .entries
+                .get(&candidate.build_payment().content())?;
+            let (batch_id, time) = (entry.batch_id, format_timestamp(entry.timestamp_ms));
+            let message = format!("batch {batch_id} paid its payer, payee and amount at {time}");
+            Some((candidate.row.line_number, message))
+        }));
+        let remedy = match self.is_registered() {
+            true => DuplicateRemedy::CopyRows,
+            false => DuplicateRemedy::RemoveRows,
+        };
+        match errors.is_empty() {
+            true => Ok(transfers.unread_height),
+            false => Err(RunError::EqualTransfers { errors, remedy }),
+        }
+    }
+
+    /// The window of a registered run does not move, so a late retry still sees what followed.
+    fn compute_window_start_ms(&self, status: &RecordStatus) -> u64 {
+        (self.registration)
+            .map_or(status.timestamp_ms, |found| found.timestamp_ms())
+            .saturating_sub(u64::from(self.options.duplicate_window_hours) * MS_PER_HOUR)
+    }
+
+    /// The checks that only precede an invocation's first batch, if it has open rows.
+    async fn check_start(&mut self, status: &RecordStatus) -> Result<()> {
+        let candidates = self.rows.list_candidates();
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        if !self.options.allow_duplicate {
+            let start_ms = self.compute_window_start_ms(status);
+            self.unchecked_height = self
+                .check_transfers(&candidates, start_ms, status.height)
+                .await?;
+        }
+        // The next payroll can come once the window has passed, and only these values would differ in it.
+        let is_distinct =
+            |row: &Row| row.transfer.reference.is_some() || find_date_ms(row).is_some();
+        let max_age_ms = u64::from(self.options.duplicate_window_hours.max(1)) * MS_PER_HOUR;
+        match self.registration.map(|found| found.timestamp_ms()) {
+            Some(timestamp_ms)
+                if status.timestamp_ms > timestamp_ms + max_age_ms
+                    && !self.options.resume_old_run
+                    && self.get_message_digest().is_none()
+                    && !self.rows.file.rows.iter().any(is_distinct) =>
+            {
+                Err(RunError::OldRun { timestamp_ms })
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -103,9 +103,13 @@ impl<'a> RoleResolver<'a> {
     /// Returns the key and the role of each column of `table`, which is at its header.
     pub fn resolve_roles(&self, table: &Table<'_>) -> Result<Vec<(String, Role)>> {
         let column_count = table.record.len();
+        let max_count = match self.is_from_results {
+            true => MAX_COLUMNS + RESULTS_COLUMNS.len() + OPTIONAL_RESULTS_COLUMNS.len(),
+            false => MAX_COLUMNS,
+        };
         ensure!(
-            column_count <= MAX_COLUMNS,
-            "{column_count} columns exceed the limit of {MAX_COLUMNS}"
+            column_count <= max_count,
+            "{column_count} columns exceed the limit of {max_count}"
         );
         let keys = list_keys(&table.record);
         let names: Vec<_> = keys.iter().map(|key| normalize_name(key)).collect();

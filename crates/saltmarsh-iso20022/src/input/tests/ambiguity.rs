@@ -58,6 +58,10 @@ fn refuses_a_repeated_transaction_without_a_uetr() {
             "<OrgnlTxId>T1</OrgnlTxId>",
         ],
         ["<OrgnlEndToEndId>E1</OrgnlEndToEndId>"; 2],
+        [
+            &format!("<RtrId>1</RtrId><OrgnlUETR>{UETR}</OrgnlUETR>"),
+            "<RtrId>1</RtrId>",
+        ],
     ] {
         assert_refusal(&build_return(&pair), "in the transaction on line 3");
     }

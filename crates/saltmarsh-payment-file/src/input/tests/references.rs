@@ -246,3 +246,11 @@ fn refuses_the_reference_of_a_registration() {
     let text = build_text("EndToEndId", "bf79ccc0-1b19-8137-9652-554e35000000");
     assert_refused(&text, "", "reserved");
 }
+
+#[test]
+fn reads_the_results_of_a_file_with_the_most_columns() {
+    let names = String::from_iter((0..58).map(|index| format!(",note {index}")));
+    let text = build_results("rejected").replacen('\n', &format!("{names}\n"), 1);
+    let text = format!("{}{}\n", text.trim_end(), ",".repeat(58));
+    assert_eq!(parse_results(&text).unwrap().source_names.len(), 61);
+}

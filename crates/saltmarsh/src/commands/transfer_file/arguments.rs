@@ -43,6 +43,9 @@ pub struct FileArguments {
     /// How far back the duplicate check looks for equal payments [default: 120]
     #[arg(long, value_name = "HOURS")]
     duplicate_window_hours: Option<u32>,
+    /// Finish a run without references or dates that was registered before the duplicate window
+    #[arg(long)]
+    resume_old_run: bool,
     /// Exit with 0 instead of 9 if every row was paid before this command
     #[arg(long)]
     pub(super) accept_already_paid: bool,
@@ -103,6 +106,7 @@ impl FileArguments {
             retry_rejected: shared.retry_rejected,
             skip_duplicates: self.skip_duplicates,
             allow_duplicate: shared.allow_duplicate,
+            resume_old_run: self.resume_old_run,
             is_sequential: self.sequential,
             duplicate_window_hours: (self.duplicate_window_hours)
                 .or(file.duplicate_window_hours)

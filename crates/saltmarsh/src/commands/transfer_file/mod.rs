@@ -79,7 +79,13 @@ impl FileCommand<'_> {
 
 /// Only checks the run if `reporter` has no `results_path`. It succeeds if the rows' states are to be reported.
 async fn execute_run(run: &mut Run<'_>, reporter: &Reporter<'_>) -> Result<()> {
-    match (run.check_payments().await, reporter.results_path) {
+    let result = run.check_payments().await;
+    if let Some(height) = run.unchecked_height() {
+        print_diagnostic!(
+            "warning: the duplicate check can have missed transfers without a reference up to height {height}, because those blocks are pruned or have too many transfers"
+        );
+    }
+    match (result, reporter.results_path) {
         (Err(RunError::UsedReferences), _) | (Ok(()), None) => Ok(()),
         (Err(error), _) => Err(report_rows(error)),
         (Ok(()), Some(_)) => {

@@ -94,7 +94,8 @@ pub fn render_command(
     };
     let total = format_amount(command.rows.iter().map(|row| row.content.amount).sum());
     let options = [
-        (true, format!("--expect-total {total}")),
+        // The model's users never reuse a run ID for an equal file.
+        (true, format!("--expect-total {total} --resume-old-run")),
         (
             !has_run_id_column || is_resaved,
             format!("--run-id {run_id}"),

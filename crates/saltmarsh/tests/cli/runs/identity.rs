@@ -105,10 +105,11 @@ fn never_settles_an_equal_payroll_by_the_previous_one() {
     testbed.advance_time(MONTH_HOURS);
     // A scheduled job has a constant run ID.
     pay_month(&testbed, "january", [9; 4]);
-    pay_month(&testbed, "february", [0, 0, 8, 8]);
+    // The second file still has the date of January, so it is a copy.
+    pay_month(&testbed, "february", [0, 1, 8, 8]);
     testbed.assert_statuses("a/payroll.csv", &["duplicate"; 2]);
     testbed.assert_paid(700, &[1, 1, 2, 2]);
-    testbed.assert_paid(701, &[1, 1, 2, 2]);
+    testbed.assert_paid(701, &[1, 2]);
     testbed.assert_paid(702, &[1, 2]);
     testbed.assert_paid(703, &[1, 2]);
 }

@@ -1,56 +1,95 @@
-//! What no rule can know without references. These tests pin the documented limits.
+//! Payments that return with other references, or with none.
 
-use super::testbed::Testbed;
+use super::testbed::{MONTH_HOURS, Testbed};
 
 #[test]
-fn pays_a_copy_without_references_again_after_the_window() {
+fn refuses_a_dated_copy_after_the_window() {
     let (mut testbed, row) = (Testbed::start(), "0,700,1,,Invoice 17,2020-01-31");
     testbed.pay_rows("a/1.csv may", row).assert_result(0, "");
     testbed.advance_time(121);
     (testbed.pay_rows("a/1.csv copy --duplicate-window-hours 122", row)).assert_result(1, "line 2");
-    testbed.pay_rows("a/1.csv copy", row).assert_result(0, "");
-    testbed.assert_paid(700, &[1, 1]);
+    (testbed.pay_rows("a/1.csv copy", row)).assert_result(1, "--allow-duplicate");
+    testbed.assert_paid(700, &[1]);
 }
 
 #[test]
-fn pays_a_row_again_whose_reference_and_run_id_have_changed() {
-    let testbed = Testbed::start();
-    for (run_id, reference) in [
-        ("may", "202601280000011234"),
-        ("copy", "202601280000011000"),
-    ] {
-        let output = testbed.pay_rows(
-            &format!("a/1.csv {run_id}"),
-            &format!("0,700,1,{reference},,"),
-        );
-        output.assert_result(0, "");
+fn refuses_a_relisted_row_with_its_date_but_pays_the_next_payroll() {
+    let mut testbed = Testbed::start();
+    let format_date = |hours| {
+        let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        saltmarsh_payment_file::format_timestamp(time_ms + hours * 3_600_000 - 3_600_000)
+    };
+    let row = format!("0,700,1,,,{}", format_date(0));
+    // SEPA files have this date for "at once".
+    let undated_files = [
+        ("undated", "0,701,1,,,"),
+        ("at-once", "0,702,1,,,1999-01-01"),
+    ];
+    for (name, rows) in undated_files.into_iter().chain([("dated", row.as_str())]) {
+        (testbed.pay_rows(&format!("a/1.csv {name}-1"), rows)).assert_result(0, "");
+    }
+    testbed.advance_time(MONTH_HOURS);
+    (testbed.pay_rows("a/1.csv export", &format!("0,700,2,,,|{row}"))).assert_result(1, "line 3");
+    let row = format!("0,700,1,,,{}", format_date(MONTH_HOURS));
+    for (name, rows) in undated_files.into_iter().chain([("dated", row.as_str())]) {
+        (testbed.pay_rows(&format!("a/1.csv {name}-2"), rows)).assert_result(0, "");
     }
     testbed.assert_paid(700, &[1, 1]);
 }
 
 #[test]
-fn pays_a_shared_row_twice_if_different_files_without_references_overlap() {
+fn refuses_a_run_whose_references_and_run_id_have_changed() {
     let testbed = Testbed::start();
-    let batches = testbed.kill_run("a/1.csv monday", "0,700,1,,,");
-    testbed
-        .pay_rows("b/2.csv tuesday", "0,700,1,,,|0,700,2,,,")
-        .assert_result(0, "");
-    testbed.release_batches(batches);
-    testbed.assert_paid(700, &[1, 1, 2]);
+    let rows = "0,700,1,202601280000011234,,|1,700,2,202601280000022345,,";
+    testbed.drain_account(1);
+    testbed.pay_rows("a/1.csv may", rows).assert_result(3, "");
+    let copy = "1,700,2,202601280000022000,,|0,700,1,202601280000011000,,";
+    (testbed.pay_rows("b/1.csv copy", copy)).assert_result(1, "--allow-duplicate");
+    testbed.assert_paid(700, &[1]);
+    (testbed.pay_rows("b/1.csv other", "0,700,1,INV-1,,")).assert_result(0, "");
+    (testbed.pay_rows("b/1.csv copy --allow-duplicate", copy)).assert_result(3, "");
+    testbed.assert_paid(700, &[1, 1, 1]);
 }
 
 #[test]
-fn continues_an_unfinished_run_whose_id_an_equal_payroll_reuses() {
-    let (testbed, rows) = (Testbed::start(), "0,700,1,,January,|1,700,2,,January,");
+fn refuses_a_row_that_a_single_transfer_without_a_reference_has_paid() {
+    let mut testbed = Testbed::start();
+    testbed.run_command("transfer --from 0 --to 700 --amount 5");
+    let many_payers = String::from_iter((1..20).map(|payer| format!("|{payer},701,5,,,")));
+    for rows in [
+        "0,700,5,,,",
+        "0,700,5,INV-1,,",
+        &format!("0,700,5,,,{many_payers}"),
+    ] {
+        (testbed.pay_rows("a/1.csv may", rows)).assert_result(1, "line 2: batch");
+    }
+    (testbed.pay_rows("a/1.csv may", "0,700,6,,,")).assert_result(0, "");
+    testbed.advance_time(121);
+    (testbed.pay_rows("a/1.csv june", "0,700,5,,,")).assert_result(0, "");
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn pays_a_shared_row_once_if_different_files_without_references_overlap() {
+    let testbed = Testbed::start();
+    let batches = testbed.kill_run("a/1.csv monday", "0,700,1,,,");
+    testbed.pay_rows("b/2.csv tuesday", "0,700,1,,,|0,701,2,,,");
+    testbed.release_batches(batches);
+    testbed.assert_paid(700, &[1]);
+}
+
+#[test]
+fn refuses_to_finish_an_old_run_whose_id_an_equal_payroll_can_reuse() {
+    let (mut testbed, rows) = (Testbed::start(), "0,700,1,,January,|1,700,2,,January,");
+    let arguments = "a/1.csv payroll --retry-rejected";
     testbed.drain_account(1);
-    testbed
-        .pay_rows("a/1.csv payroll --retry-rejected", rows)
-        .assert_result(3, "");
+    testbed.pay_rows(arguments, rows).assert_result(3, "");
     testbed.fund_account(1);
-    let rows = rows.replace("January", "February");
-    testbed
-        .pay_rows("a/1.csv payroll --retry-rejected", &rows)
-        .assert_result(0, "");
+    testbed.advance_time(MONTH_HOURS);
+    (testbed.pay_rows(arguments, &rows.replace("January", "February")))
+        .assert_result(1, "--resume-old-run");
+    testbed.assert_paid(700, &[1]);
+    (testbed.pay_rows(&format!("{arguments} --resume-old-run"), rows)).assert_result(0, "");
     testbed.assert_paid(700, &[1, 2]);
 }
 

@@ -40,6 +40,8 @@ pub enum Tag {
     Registration {
         run_id: u64,
         digest: u64,
+        /// Covers only the accounts and amounts.
+        contents_digest: Option<u64>,
     },
 }
 
@@ -95,6 +97,8 @@ pub struct Chain {
     pub unfunded_payers: BTreeSet<u32>,
     pub omitted_rule: Option<Rule>,
     pub last_id: u64,
+    /// Whether the protocol version is below 5, so that a registration has no `contents_digest`.
+    pub lacks_options: bool,
 }
 
 impl Chain {

@@ -13,8 +13,8 @@ pub fn check_entry(chain: &Chain, index: usize) -> Result<(), &'static str> {
     let Tag::Run(run_id) = entry.tag else {
         return Ok(());
     };
-    let find_registration = |run_id, digest| {
-        (earlier.iter()).find(|other| other.tag == Tag::Registration { run_id, digest })
+    let find_registration = |expected_id, expected_digest| {
+        (earlier.iter()).find(|other| matches!(other.tag, Tag::Registration { run_id, digest, .. } if (run_id, digest) == (expected_id, expected_digest)))
     };
     let origin = entry.origin;
     let registration =

@@ -49,6 +49,15 @@ impl Command {
         hasher.finish()
     }
 
+    fn compute_contents_digest(&self) -> u64 {
+        let rows = self.rows.iter().map(|row| Row {
+            reference: None,
+            execution_time_hours: None,
+            ..*row
+        });
+        Self::new(0, &Vec::from_iter(rows)).compute_digest()
+    }
+
     pub fn derive_reference(&self, index: usize) -> Reference {
         let run_id = self.run_id;
         Reference::Derived { run_id, index }
@@ -188,10 +197,11 @@ impl Invocation {
                     amount: 0,
                 };
                 let payments = vec![(self.command.derive_reference(0), content)];
-                self.submit_batch(chain, payments, self.get_registration_tag());
+                self.submit_batch(chain, payments, self.get_registration_tag(chain));
             }
             (Phase::Register, Some((_, entry))) => {
-                if entry.tag != self.get_registration_tag() || !self.select_rows(chain, record) {
+                if entry.tag != self.get_registration_tag(chain) || !self.select_rows(chain, record)
+                {
                     return Some(failure);
                 }
                 (self.phase, self.registration_id) = (Phase::Send, Some(entry.id));
@@ -201,9 +211,13 @@ impl Invocation {
         None
     }
 
-    fn get_registration_tag(&self) -> Tag {
+    fn get_registration_tag(&self, chain: &Chain) -> Tag {
         let (run_id, digest) = (self.command.run_id, self.origin.digest);
-        Tag::Registration { run_id, digest }
+        Tag::Registration {
+            run_id,
+            digest,
+            contents_digest: (!chain.lacks_options).then(|| self.command.compute_contents_digest()),
+        }
     }
 
     fn find_registration(&self) -> Option<(usize, Entry)> {
@@ -260,7 +274,7 @@ impl Invocation {
             && chain.has_rule(Rule::DistinctReferences);
         let registration = self.find_registration();
         if is_ambiguous
-            || registration.is_some_and(|entry| entry.1.tag != self.get_registration_tag())
+            || registration.is_some_and(|entry| entry.1.tag != self.get_registration_tag(chain))
         {
             return Some(Outcome::without_results(1));
         }
@@ -307,7 +321,11 @@ impl Invocation {
                 };
                 let has_gap = chain.has_rule(Rule::RefuseGapInWindow)
                     && (record.find_gap_end()).is_some_and(|height| {
-                        chain.entries[height - 1].time_hours >= payments_start
+                        chain.entries[height - 1].time_hours
+                            >= row
+                                .execution_time_hours
+                                .unwrap_or(u64::MAX)
+                                .min(payments_start)
                     });
                 has_gap || self.is_repeated(chain, row, payments_start, window_start)
             })
@@ -353,15 +371,31 @@ impl Invocation {
         });
         let is_paid = latest_equal.is_some_and(|entry| {
             entry.time_hours >= payments_start
+                || (row.execution_time_hours).is_some_and(|date| {
+                    (date..=date + 365 * 24).contains(&entry.time_hours) && !is_legacy(entry)
+                })
                 || (is_legacy(entry) && row.execution_time_hours <= Some(entry.time_hours))
         });
         let mut earlier =
             entries().take_while(|entry| entry.reference != self.command.derive_reference(0));
-        let is_registered = earlier.any(|entry| {
-            matches!(entry.tag, Tag::Registration { digest, .. } if digest == self.origin.digest)
-                && entry.time_hours >= window_start
+        let is_new = row.reference.is_none_or(|reference| {
+            reference.get_run_id().is_none() && entries().all(|entry| entry.reference != reference)
         });
-        is_paid || (row.reference.is_none() && is_registered)
+        let is_registered = earlier.any(|entry| match entry.tag {
+            Tag::Registration { digest, .. } if digest == self.origin.digest => {
+                row.reference.is_none()
+                    && (entry.time_hours >= window_start || row.execution_time_hours.is_some())
+            }
+            Tag::Registration {
+                contents_digest, ..
+            } => {
+                contents_digest == Some(self.command.compute_contents_digest())
+                    && entry.time_hours >= window_start
+                    && is_new
+            }
+            _ => false,
+        });
+        is_paid || is_registered
     }
 
     fn submit_batch(&mut self, chain: &mut Chain, payments: Vec<(Reference, Content)>, tag: Tag) {

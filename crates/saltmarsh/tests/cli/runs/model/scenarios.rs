@@ -108,7 +108,11 @@ fn retries_once_on_two_hosts_and_not_after_another_run_has_paid() {
     assert_eq!(run_together(chain, [retry.clone(), retry.clone()]), [3, 3]);
     assert_eq!(chain.entries.len(), 3);
     chain.unfunded_payers.clear();
-    assert_eq!(pay_rows(chain, 2, &[build_row(1, None)]), 0);
+    assert_eq!(pay_rows(chain, 2, &[build_row(1, None)]), 1);
+    assert_eq!(
+        pay_rows(chain, 2, &[build_row(1, None), build_row(2, None)]),
+        0
+    );
     chain.time_hours += MONTH_HOURS;
     assert_eq!(run_command(chain, &retry).exit_code, 1);
 }

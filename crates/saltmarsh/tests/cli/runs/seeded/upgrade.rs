@@ -31,6 +31,7 @@ fn start_upgraded_sequence(seed: u64) -> Sequence {
             (get_date_hours(0) + 48, actual.outcome.is_settled());
         assert!(oracle.names.match_entry(entry, actual));
     }
+    oracle.chain.lacks_options = true;
     oracle.chain.unfunded_payers.extend([1, 2]);
     for (payee, has_references) in [
         (701, false),
