@@ -52,7 +52,8 @@ fn pays_each_row_once_through_repeated_kills_of_concurrent_runs() {
         );
         unresolved_run_count += usize::from(count_statuses("unknown") > 0);
         assert_eq!(count_statuses("unsent"), 0);
-        if round % 3 == 0 {
+        // A batch of an earlier round can end the wait before either command has created the directory.
+        if round % 3 == 0 && network.get_path(STATE_DIRECTORY).exists() {
             fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
         }
     }
