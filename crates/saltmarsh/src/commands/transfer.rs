@@ -9,7 +9,7 @@ use saltmarsh_api::{ClaimRequest, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentRequest};
 use saltmarsh_client::{HoldOutcome, Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_payment_file::input::{
-    PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference,
+    PART_SEPARATOR, check_reference, is_absent_reference, is_missing_value, normalize_reference,
 };
 use saltmarsh_types::{
     AccountId, BatchContent, BatchId, BatchKey, Digest, Height, Outcome, Reference, Transfer,
@@ -104,6 +104,16 @@ pub fn parse_reference_argument(text: &str) -> Result<Reference> {
     Ok(parse_reference(text))
 }
 
+/// Like [`parse_reference_argument`], for a new payment. A search still accepts a marker such as `NULL`,
+/// because earlier releases paid it.
+pub fn parse_payment_reference(text: &str) -> Result<Reference> {
+    ensure!(
+        !is_missing_value(text.trim()),
+        "it is a placeholder; omit it, or use a unique value"
+    );
+    parse_reference_argument(text)
+}
+
 /// Fails if `batch_id` executed without `reference`, because the outbox would not recognize that payment.
 async fn check_earlier_attempt(
     participant: &Participant,
@@ -173,7 +183,7 @@ pub struct PaymentArguments {
     #[arg(long, required = true, value_parser = parse_amount, allow_negative_numbers = true, value_name = "MINOR_UNITS")]
     amount: Option<u64>,
     /// A UUID or text that identifies the payment, such as an ISO 20022 UETR. It is paid once
-    #[arg(long, value_parser = parse_reference_argument)]
+    #[arg(long, value_parser = parse_payment_reference)]
     reference: Option<Reference>,
     /// Make one more attempt of a payment whose latest attempt was rejected
     #[arg(long)]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_client::{Client, SubmitError};
 use saltmarsh_types::{Digest, Reference, Transfer, TransferOptions, link_transfers};
 
-use super::transfer::parse_reference_argument;
+use super::transfer::{parse_payment_reference, parse_reference_argument};
 use crate::message::MessageArguments;
 use crate::parsers::{parse_amount, parse_time_ms};
 
@@ -39,7 +39,7 @@ fn parse_link(text: &str) -> Result<Transfer> {
     };
     let payer = payer.parse().context("FROM is not an account number")?;
     let payee = payee.parse().context("TO is not an account number")?;
-    let reference = reference.first().map(|text| parse_reference_argument(text));
+    let reference = reference.first().map(|text| parse_payment_reference(text));
     Ok(Transfer {
         reference: reference.transpose()?,
         ..Transfer::new(payer, payee, parse_amount(amount)?)

@@ -183,3 +183,14 @@ fn takes_the_run_id_and_the_window_from_the_file_and_its_mapping() {
     pay_file("b", "--mapping hourly.toml").assert_result(0, "");
     assert_paid_amount(&network, 2);
 }
+
+#[test]
+fn refuses_a_missing_value_as_the_reference_of_a_single_transfer() {
+    let network = Network::start(1);
+    for arguments in ["--reference NULL", "--reference A1 --link 0:700:1:#N/A"] {
+        (network.run_command(&format!(
+            "transfer --from 0 --to 700 --amount 1 {arguments}"
+        )))
+        .assert_result(2, "is a placeholder");
+    }
+}

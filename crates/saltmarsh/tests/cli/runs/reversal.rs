@@ -20,6 +20,7 @@ async fn reports_no_row_as_paid_once_its_client_has_seen_the_reversal() {
     };
     let outbox = Outbox::open(bank.clone(), outbox_options).await.unwrap();
     let options = RunOptions {
+        resume_old_run: false,
         retry_rejected: false,
         skip_duplicates: false,
         allow_duplicate: false,
