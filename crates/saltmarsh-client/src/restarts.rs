@@ -12,7 +12,10 @@ use futures_util::future::{join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltmarsh_api::{ErrorCode, paths};
-use saltmarsh_types::{Incarnation, MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain};
+use saltmarsh_types::{
+    Incarnation, MAX_RESTART_CHECK_AGE_MS, MAX_RESTART_HISTORY_BYTES, RestartHistory,
+    TransitionChain,
+};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::endpoint::Endpoint;
@@ -24,7 +27,7 @@ use crate::time_estimate::get_unix_time_ms;
 use crate::{Client, ClientError, Request, Response};
 
 /// A read that depends on the records asks for them again after this time.
-pub(crate) const MAX_CHECK_AGE: Duration = Duration::from_secs(5);
+pub(crate) const MAX_CHECK_AGE: Duration = Duration::from_millis(MAX_RESTART_CHECK_AGE_MS);
 /// The pause after a round in which too few validators answered.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The time that one sender of a history gets for its transitions before the next one is asked too.

@@ -19,6 +19,8 @@ use crate::{
 pub const MAX_RESTART_RECORDS: usize = 1024;
 /// Bound on the encoding of a [`RestartHistory`], in bytes.
 pub const MAX_RESTART_HISTORY_BYTES: usize = 4 << 20;
+/// How long a client relies on the validators' answer that there is no further restart record.
+pub const MAX_RESTART_CHECK_AGE_MS: u64 = 5_000;
 /// The first bytes of an encoded [`RestartHistory`].
 pub const RESTART_HISTORY_MAGIC: [u8; 8] = *b"SALTRSTR";
 

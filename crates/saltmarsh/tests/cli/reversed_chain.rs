@@ -166,6 +166,16 @@ async fn server_that_replays_a_reversed_chain_proves_no_payment() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restart_ends_only_once_clients_take_the_reversed_blocks_for_old_ones() {
+    let (mut network, _) = prepare_reversal().await;
+    block_in_place(|| network.cluster.stop_all());
+    let stopped_at = Instant::now();
+    block_in_place(|| restart_from_backups(&mut network));
+    let min_delay_ms = saltmarsh_types::MAX_RESTART_CHECK_AGE_MS.max(2 * MAX_CLOCK_SKEW_MS);
+    assert!(stopped_at.elapsed() >= Duration::from_millis(min_delay_ms));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_feed_fails_after_a_restart_has_reversed_its_entries() {
     let (mut network, receipt) = prepare_reversal().await;
     let mut feeds = Vec::new();

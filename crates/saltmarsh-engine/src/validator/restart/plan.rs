@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use saltmarsh_consensus::{Record, Term, TermLayout};
 use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::{
-    Block, Digest, Encode, Header, Height, Incarnation, RestartRecord, ValidatorId, ValidatorSet,
-    View, Vote, VoteKind,
+    Block, Digest, Encode, Header, Height, Incarnation, MAX_RESTART_CHECK_AGE_MS, Parameters,
+    RestartRecord, ValidatorId, ValidatorSet, View, Vote, VoteKind,
 };
 
 use super::{Report, RestartError, SignedReport, StoppedValidator};
@@ -80,6 +80,18 @@ impl RestartPlan {
     pub fn find_min_publication_time_ms(&self) -> Option<u64> {
         (self.header.timestamp_ms < self.expiry_time_ms && self.check_completeness().is_ok())
             .then_some(self.expiry_time_ms)
+    }
+
+    /// Returns the time from which no client takes a block that the plan may reverse for a current one.
+    /// Its certificate is then old, and so is every answer of this validator that there is no restart.
+    pub fn find_client_expiry_time_ms(&self, parameters: &Parameters) -> Option<u64> {
+        // A block can be `max_clock_skew_ms` ahead of the time, and is recent for as long again.
+        let old_at_ms =
+            self.stop_time_ms + 2 * parameters.max_clock_skew_ms + parameters.block_interval_ms;
+        let reported_at_ms =
+            (self.own_report.as_ref()).map_or(self.stop_time_ms, |report| report.timestamp_ms);
+        let time_ms = old_at_ms.max(reported_at_ms + MAX_RESTART_CHECK_AGE_MS);
+        self.check_completeness().is_err().then_some(time_ms)
     }
 
     /// Returns the digest that operators compare. It covers the vote and the record.

@@ -128,8 +128,11 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                 );
             }
             let min_time_ms = plan.find_min_publication_time_ms();
+            let client_time_ms =
+                plan.find_client_expiry_time_ms(validator.validators().parameters());
             let vote = validator.sign_plan(plan, accept_data_loss)?;
-            min_time_ms.map_or(Ok(()), wait_for_batch_expiry)?;
+            wait_for_time(min_time_ms, "every earlier batch has expired")?;
+            wait_for_time(client_time_ms, "no client accepts a reversed block")?;
             write_output(output_directory, "vote", &vote.to_bytes())
         }
         Step::Finish { vote_files } => {
@@ -170,10 +173,11 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
 }
 
 /// Returns once the clock has reached `time_ms`.
-fn wait_for_batch_expiry(time_ms: u64) -> Result<()> {
+fn wait_for_time(time_ms: Option<u64>, reason: &str) -> Result<()> {
+    let time_ms = time_ms.unwrap_or_default();
     if read_clocks().unix_ms < time_ms {
         print_line!(
-            "The restart block ends its epoch. Waiting until {}, when every earlier batch has expired.",
+            "Waiting until {}, when {reason}.",
             format_timestamp(time_ms)
         )?;
     }
