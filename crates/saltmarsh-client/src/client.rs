@@ -46,6 +46,8 @@ pub(crate) struct SharedState {
     /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
     pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
     pub restart_checks: RestartChecks,
+    /// When [`Client::confirm_chain`] last got an answer. It is held during its request.
+    pub chain_confirmed_at: tokio::sync::Mutex<Option<Instant>>,
     pub has_checked_hold_cursor: AtomicBool,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
@@ -71,6 +73,7 @@ impl Client {
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
             has_checked_hold_cursor: AtomicBool::new(false),
+            chain_confirmed_at: Default::default(),
             restart_checks: RestartChecks::default(),
             chain_time: ChainTime::default(),
             expiry_ranges: Default::default(),

@@ -129,6 +129,10 @@ impl<T> Race<'_, T> {
     /// Returns the error that ends the read if no further validator answers. There is one if an honest
     /// validator has stated it, or if too few validators remain for a result.
     fn find_refusal(&self, client: &Client, has_timed_out: bool) -> Option<ClientError> {
+        // One follower's refusal says nothing about another, whose first health check can still be open.
+        if self.confirming.is_empty() && !has_timed_out && self.retry.has_unchecked_endpoint() {
+            return None;
+        }
         let is_unconfirmable =
             self.definitive_errors.len() + self.configured_count > self.confirming.len();
         // Validators for which the client has no token say nothing about the others.

@@ -89,6 +89,14 @@ impl<'a> RetryState<'a> {
         })
     }
 
+    /// Whether an endpoint has neither got an attempt nor failed its latest health check.
+    pub fn has_unchecked_endpoint(&self) -> bool {
+        let endpoints = self.dispatch.pool.list_endpoints();
+        endpoints.iter().any(|endpoint| {
+            !self.usage.contains_key(&endpoint.validator) && endpoint.get_health_failure().is_none()
+        })
+    }
+
     fn record_attempt(&mut self, validator: ValidatorId) {
         let usage = self.usage.entry(validator).or_default();
         *usage = Usage {

@@ -19,7 +19,7 @@ use crate::endpoint::Endpoint;
 use crate::epoch::GRACE_PERIOD;
 use crate::finality::build_finalization_request;
 use crate::hedge::ReadPolicy;
-use crate::restarts::RequestTime;
+use crate::restarts::{MAX_CHECK_AGE, RequestTime};
 use crate::retry::is_overload;
 use crate::{Client, ClientError, Request, Response, TransportError};
 
@@ -58,6 +58,12 @@ impl Client {
         if tip.is_some_and(|tip| self.is_current(&tip, Purpose::Height, RequestTime::now())) {
             return Ok(());
         }
+        let (read_timeout, pool) = (self.shared.options.read_timeout, &self.shared.dispatch.pool);
+        let guard = timeout(read_timeout, self.shared.chain_confirmed_at.lock()).await;
+        let mut confirmed_at = guard.map_err(|_| pool.build_timeout_error(read_timeout, None))?;
+        if confirmed_at.is_some_and(|time| time.elapsed() < MAX_CHECK_AGE) {
+            return self.check_chain();
+        }
         let (client, request) = (
             &self.unpin_validator(),
             Request::new(paths::NETWORK, &[], ()),
@@ -68,7 +74,9 @@ impl Client {
                 None => Ok(()),
             }
         };
-        Box::pin(client.execute_read(&request, ReadPolicy::default(), check_response)).await
+        Box::pin(client.execute_read(&request, ReadPolicy::default(), check_response)).await?;
+        *confirmed_at = Some(Instant::now());
+        Ok(())
     }
 
     /// Fails unless `certified`, on which `source` relies, is of the current chain. Every certificate

@@ -79,7 +79,7 @@ impl Client {
     /// Returns the height that a proven answer about the present must reach. That is the one of
     /// [`Self::confirm_finalized_height`], unless the client has only untrusted followers. They can be
     /// stale, so their block must then have the time of the local clock.
-    pub(crate) async fn find_current_height(&self) -> Result<Height, ClientError> {
+    pub async fn find_current_height(&self) -> Result<Height, ClientError> {
         if !self.list_confirming_validators().is_empty() {
             return self.confirm_finalized_height().await;
         }

@@ -310,3 +310,20 @@ async fn splits_transfers_into_batches_and_returns_receipts_in_order() {
         entries.iter().map(|entry| entry.cursor).collect::<Vec<_>>()
     );
 }
+
+#[tokio::test]
+async fn refusal_by_one_follower_is_not_final_while_a_farther_one_is_unchecked() {
+    let fixture = Fixture::start_with(&[0, 200], |options| {
+        for endpoint in &mut options.endpoints {
+            endpoint.validator.0 += ValidatorId::FIRST_FOLLOWER.0;
+        }
+    })
+    .await;
+    let refusal = Behavior::Refuse(api::ErrorCode::Forbidden);
+    fixture.network.set_behavior([0], refusal);
+    fixture.client.get_finalized_height().await.unwrap();
+
+    fixture.network.set_behavior([1], refusal);
+    let error = fixture.client.get_finalized_height().await.unwrap_err();
+    assert_eq!(error.code(), Some(api::ErrorCode::Forbidden));
+}

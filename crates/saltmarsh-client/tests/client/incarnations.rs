@@ -109,6 +109,17 @@ async fn idle_client_returns_no_cached_owner_of_a_reversed_block() {
 }
 
 #[tokio::test]
+async fn cached_owners_of_a_client_without_certificates_share_one_request() {
+    let fixture = Fixture::start_with(&[0; 4], |options| options.verify_proofs = false).await;
+    fixture.client.get_owner(OPENED_ACCOUNT).await.unwrap();
+    let request_count = fixture.list_requests(paths::NETWORK).len();
+    let lookups = (0..100).map(|_| fixture.client.get_owner(OPENED_ACCOUNT));
+    futures_util::future::try_join_all(lookups).await.unwrap();
+    // The one request can be hedged to every validator.
+    assert!(fixture.list_requests(paths::NETWORK).len() <= request_count + 4);
+}
+
+#[tokio::test]
 async fn restart_that_reverses_nothing_needs_neither_a_new_client_nor_the_archive() {
     let fixture = Fixture::start(4).await;
     let _ = send_transfer(&fixture).await.unwrap();

@@ -106,10 +106,7 @@ async fn client_on_a_reversed_chain_verifies_a_record_with_the_transitions_of_it
 #[tokio::test]
 async fn validator_that_withholds_the_transitions_of_its_record_blocks_no_feed() {
     // The farthest validator is not in the first quorum.
-    let fixture = Fixture::start_with(&[0, 0, 0, 100], |options| {
-        options.read_timeout = std::time::Duration::from_secs(15);
-    })
-    .await;
+    let fixture = Fixture::start_with(&[0, 0, 0, 100], |_| {}).await;
     let (network, empty) = (&fixture.network, RestartHistory::default());
     let mut other = network.ledger.state().chain.fork_at(0);
     other.append_validator_change(&build_key_rotation(other.validators(), ValidatorId(0), 1));
@@ -121,7 +118,9 @@ async fn validator_that_withholds_the_transitions_of_its_record_blocks_no_feed()
     );
     network.set_behavior([0], Behavior::IgnoreTransitionRequests);
     let mut feed = fixture.client.open_feed(Default::default());
-    feed.next_page(false).await.unwrap();
+    // The read timeout is twice as long.
+    let page = tokio::time::timeout(std::time::Duration::from_secs(30), feed.next_page(false));
+    page.await.unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -74,7 +74,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     });
     // A cursor above the finalized height causes no page to be read.
     feed.check_cursor().await?;
-    let end_height = client.confirm_finalized_height().await?;
+    let end_height = client.find_current_height().await?;
     let end_height = (!arguments.follow).then_some(end_height);
     match arguments.format {
         Some(_) => (print_notifications(&client, &mut feed, end_height, &arguments).await)

@@ -32,6 +32,7 @@ fn bank_pays_and_reads_through_the_second_of_two_chained_followers() {
     assert_eq!(testbed.network.count_transfers(2, height), 1);
     run_command(&format!("balance {PAYEE}")).assert_result(0, "1000.01 EUR");
     run_command("find invoice-1").assert_result(0, &height.to_string());
+    run_command("feed --participant 0").assert_result(0, &format!("{height}:0"));
     // The feed's proof ends with a head, which only an executing node has.
     for subject in ["feed 0", "statement 0"] {
         let end_height = height + 2;
