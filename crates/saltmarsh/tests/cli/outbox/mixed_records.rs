@@ -10,7 +10,7 @@ use saltmarsh_api::paths;
 use saltmarsh_client::outbox::{ContentQuery, OutboxError};
 use saltmarsh_types::{Encode, Height, RestartHistory};
 
-use super::omission::{forward_request, serve_pruned_history, start_proxies};
+use super::omission::{forward_request, remove_incarnation, serve_pruned_history, start_proxies};
 use super::restarts::{NO_HEIGHTS, open_with_history, sign_restart};
 use super::reversals::{
     DATA_DIRECTORY, add_blocks, copy_directory, pay_without_reference, remove_anchors,
@@ -338,7 +338,9 @@ async fn removes_a_pruned_payment_below_a_restart_while_block_time_is_constant()
         async move {
             match request.uri().path() == paths::RESTARTS {
                 true => Ok(hyper::Response::new(Full::new(encoding))),
-                false => serve_pruned_history(url, request, first_height).await,
+                false => {
+                    (serve_pruned_history(url, request, first_height).await).map(remove_incarnation)
+                }
             }
         }
     });

@@ -59,13 +59,18 @@ pub async fn forward_request(
 }
 
 /// For a proxy that serves other restart records than the validator's, whose responses name their incarnation.
+pub fn remove_incarnation<T>(mut response: hyper::Response<T>) -> hyper::Response<T> {
+    (response.headers_mut()).remove(saltmarsh_api::INCARNATION_HEADER);
+    response
+}
+
 pub async fn forward_without_incarnation(
     validator_url: String,
     request: Request<impl Body<Error: std::error::Error + Send + Sync + 'static>>,
 ) -> ProxyResult {
-    let mut response = forward_request(validator_url, request, false).await?;
-    (response.headers_mut()).remove(saltmarsh_api::INCARNATION_HEADER);
-    Ok(response)
+    forward_request(validator_url, request, false)
+        .await
+        .map(remove_incarnation)
 }
 
 /// Returns the proxy's URL.
