@@ -191,7 +191,7 @@ source "$tools_directory/operations/incidents.sh"
 create_network > /dev/null
 run_block 'Several machines' 2 0 1 2 3
 check_network
-check_protocol_upgrade
+check_protocol_upgrade 4
 
 run_block 'Rolling upgrades' 1 0 1 2 3
 check_network
@@ -215,6 +215,8 @@ agree_on_restart_block
 run_block 'Losing more than f disks' 3 0 1 2 3
 run_block 'Losing more than f disks' 4 0 1 2 3
 check_network
+# A restarted network of an earlier version admits no other proposal.
+check_protocol_upgrade 6
 
 check_authority
 check_participant_keys

@@ -48,10 +48,11 @@ check_issuance() {
     assert_output "\"balance\": \"$1\"" saltmarsh balance "$ACCOUNT" --json
 }
 
+# Usage: check_protocol_upgrade VERSION
 check_protocol_upgrade() {
-    VERSION=4 execute_proposal 'A protocol upgrade' 1 0
+    VERSION=$1 execute_proposal 'A protocol upgrade' 1 0
     check_network
-    assert_output '"version": 4' run_block 'A protocol upgrade' 2 0
+    assert_output "\"version\": $1" run_block 'A protocol upgrade' 2 0
 }
 
 check_authority() {
