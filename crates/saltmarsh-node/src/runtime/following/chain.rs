@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
-use saltmarsh_engine::Chain;
 use saltmarsh_engine::sync::{FollowerMessage, SyncConfig};
+use saltmarsh_engine::{Chain, Now};
 use saltmarsh_ledger::CheckpointJob;
 use saltmarsh_net::{Event, Lane};
-use saltmarsh_types::{Decode, Height, ValidatorId};
+use saltmarsh_types::{Decode, Header, Height, ValidatorId};
 
 use crate::clock::read_clocks;
 use crate::error::Result;
@@ -19,6 +19,30 @@ use crate::runtime::publisher::Publisher;
 use crate::state::{ChainCommand, NodeState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a follower knows about the heights that it may have served before it lost its disk.
+struct Start {
+    started_at: Duration,
+    source_count: usize,
+    /// The first height that each source claimed.
+    first_claims: BTreeMap<ValidatorId, Height>,
+}
+
+impl Start {
+    /// Whether `header` is above those heights. A source can lag behind them, but a block that was
+    /// proposed after the start cannot. Its time can be ahead by `max_clock_skew_ms`, which matters
+    /// only until the claims of all sources are reached.
+    fn is_passed_by(&self, header: &Header, now: Now, max_clock_skew_ms: u64) -> bool {
+        let claims = self.first_claims.values();
+        let reached_count = claims.filter(|&&height| height <= header.height).count();
+        let margin_ms = match reached_count >= self.source_count {
+            true => 0,
+            false => max_clock_skew_ms,
+        };
+        let max_age_ms = (now.unix_ms + margin_ms).saturating_sub(header.timestamp_ms);
+        reached_count > 0 && Duration::from_millis(max_age_ms) <= now.monotonic - self.started_at
+    }
+}
 
 pub(super) fn run_chain_loop(
     node: &NodeState,
@@ -30,15 +54,15 @@ pub(super) fn run_chain_loop(
     let status = node.follower.as_ref().expect("the node is a follower");
     let (mut publisher, mut events) = (Publisher::new(node), Vec::new());
     let mut imported_height = node.services.ledger.get_finalized_height();
-    // The first height that each source claimed. A follower with a new disk serves nothing below all of them.
-    let mut first_claims = BTreeMap::<ValidatorId, Height>::new();
-    // A source can lag behind what this follower served before it lost its disk, but a block that
-    // was proposed after this start is above all of that.
-    let started_at = read_clocks().monotonic;
+    let mut start = Start {
+        started_at: read_clocks().monotonic,
+        source_count: node.config.sources.len(),
+        first_claims: BTreeMap::new(),
+    };
     while !node.is_stopping() {
         let source_count = node.services.get_peer_positions().len();
         for event in events.drain(..) {
-            handle_event(&mut chain, &mut lane, &mut first_claims, event);
+            handle_event(&mut chain, &mut lane, &mut start.first_claims, event);
         }
         let mut has_changed = node.services.get_peer_positions().len() != source_count;
         for command in commands.try_iter().take(MAX_QUEUED_COMMANDS) {
@@ -47,18 +71,15 @@ pub(super) fn run_chain_loop(
         }
         chain.update_epoch()?;
         let (state, now) = (node.services.ledger.get_state(), read_clocks());
-        let block_age_ms = now.unix_ms.saturating_sub(state.header().timestamp_ms);
+        let max_clock_skew_ms = state.validator_set().parameters().max_clock_skew_ms;
         if std::mem::replace(&mut imported_height, state.height()) != state.height()
-            && Duration::from_millis(block_age_ms) <= now.monotonic - started_at
-            && first_claims
-                .values()
-                .any(|&height| height <= state.height())
+            && start.is_passed_by(state.header(), now, max_clock_skew_ms)
         {
             status.lock().serving_deadline = compute_serving_deadline(
                 now,
                 state.header().timestamp_ms,
                 node.get_stall_timeout_ms(),
-                state.validator_set().parameters().max_clock_skew_ms,
+                max_clock_skew_ms,
             );
         }
         // A source that returns may have another chain, which only a new block rules out.
@@ -113,5 +134,41 @@ fn handle_event(
                 lane.suspend_peer(peer, SyncConfig::default().suspension_duration);
             }
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_time_that_is_ahead_does_not_prove_a_height_below_a_source() {
+        let is_passed = |claims: &[u64], uptime_ms, timestamp_ms| {
+            let claims = (0..)
+                .map(ValidatorId)
+                .zip(claims.iter().copied().map(Height));
+            let start = Start {
+                started_at: Duration::ZERO,
+                source_count: 2,
+                first_claims: claims.collect(),
+            };
+            let header = Header {
+                height: Height(10),
+                timestamp_ms,
+                ..Header::default()
+            };
+            let now = Now {
+                monotonic: Duration::from_millis(uptime_ms),
+                unix_ms: 100_000 + uptime_ms,
+            };
+            start.is_passed_by(&header, now, 5000)
+        };
+        assert!(is_passed(&[9, 10], 1000, 100_000));
+        assert!(!is_passed(&[9, 10], 1000, 99_999));
+        for claims in [&[9][..], &[9, 20]] {
+            assert!(!is_passed(claims, 1000, 104_999));
+            assert!(is_passed(claims, 1000, 105_000));
+        }
+        assert!(!is_passed(&[20], 1000, 105_000));
     }
 }
