@@ -64,6 +64,20 @@ The two deleted functions differ. `may_be_reversed` guessed whether an unknown c
 and recognizable: it lacks a leader state, and skips at least 100 terms. No ancestor has a view in that gap. The rule is back as `is_skipped_by_restart`, for finalizations only.
 A real fork has no such block, so it still stops the validator. Two cases hide one, as in release 0.4.0: a stall of 100 views in protocol version 1, and missing headers around that view.
 
+## Which records count
+
+Records in the keys and in the data directory were first trusted as they were. Now every reader that acts on them verifies their signatures, which also cover the network ID.
+
+| Source | Signers' set | If that set is unknown |
+|---|---|---|
+| A peer | The peer's transitions | Refused |
+| The keys | `restart-signers.json`, `peers.json` or the data directory | Applied only if no block and no WAL is removed |
+| A data directory or backup | The same | Damage, unless the keys or `--restarts` have the records |
+| An archive | The audited transitions, or the data directory | They only select windows, whose certificates are verified |
+
+A type for verified records was considered. But an empty disk must take records that it cannot verify yet, or a second restart would compete with the first.
+So the check is inside `apply_restart_history`, the only function that removes data for a record.
+
 ## Checks
 
 An eighth of the simulator's runs end with one or two restarts, from a backup or after lost disks, and the other validators return in random order. Of 3,000 seeds,
