@@ -511,6 +511,32 @@ fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
     }
 }
 
+#[test]
+fn wrong_clock_does_not_change_the_restart_view_although_the_other_reports_are_outdated() {
+    let network = StoppedNetwork::with_transfer();
+    network.announce_processes(&[3], &[], 2);
+    let plan_view = |offset_ms: u64| {
+        let reports = [(0, 0), (1, 0), (3, offset_ms)].map(|(node, offset_ms)| {
+            let config = network.cluster.get_engine_config(node).clone();
+            let unix_ms = network.cluster.get_true_unix_ms() + 3_600_000 - offset_ms;
+            let (disk, now) = (
+                Arc::new(network.disks[node].clone()),
+                Now { unix_ms, ..NOW },
+            );
+            StoppedValidator::open(config, disk, now)
+                .unwrap()
+                .sign_report()
+        });
+        let plan = network.open_validator(0).build_plan(&reports).unwrap();
+        assert_eq!(
+            plan.get_report_status(ValidatorId(1)),
+            Some(ReportStatus::Outdated)
+        );
+        plan.vote().view
+    };
+    assert_eq!(plan_view(3_600_000), plan_view(0));
+}
+
 /// The quorum of two needs its vote, which it could not give with a lost WAL (R4).
 #[test]
 fn validator_that_joins_after_a_restart_keeps_its_new_wal() {

@@ -177,7 +177,9 @@ impl StoppedValidator {
         let current_reports = reports.values().copied();
         let stop_time_ms = find_median_time_ms(
             current_reports.filter(|report| statuses[&report.validator] != ReportStatus::Outdated),
-        );
+        )
+        // One false report can make all intact ones outdated, and so leave mostly wrong clocks.
+        .max(find_median_time_ms(reports.values().copied()));
         let restart_views = history.records().iter().map(|record| record.view);
         let known_term = layout
             .get_term(restart_views.fold(reported_view, View::max))
