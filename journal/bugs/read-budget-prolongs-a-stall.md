@@ -20,6 +20,8 @@ A longer outage caused a longer stall. After a change to `high-throughput` witho
 - The engine reports the grants and the rate with each step, from the current parameters.
 - The lane treats f + 1 waiting peers as its own backlog. With three or six validators, it had required f + 2.
 
+On idle cores, finality then resumed 0.3, 0.8 and 0.4 s after an outage of 30 s. After 18 restarts of all four validators under 9,000 singles/s, the longest gap was 1.8 s.
+
 **Tests.** `retransmission` in the consensus tests, and `changed_read_rate_applies_to_an_open_connection`.
 The simulator now has the read budget and the queue limit. Without the fix, both `finality_resumes_after_` tests of `faults_under_load` stall.
 

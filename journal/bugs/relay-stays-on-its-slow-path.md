@@ -15,6 +15,9 @@ a partition of its validator for 6 s, a stall under `high-throughput` (27,000 of
 **Fix.** A request for a forwarded batch is evidence of a loss. It returns the credit of the batches that were [lost with it](../../docs/developers/relay.md#lost-batches), and queues them first.
 Forwarding waits while 2 MiB are queued. An oversized batch is queued once the credit covers it. A change of leader shortens each pause to 2T.
 
+In three runs each on idle cores, the network then carried the offered 3,000 transfers/s after the partition, and the offered 150,000 after the stall.
+After false reports, one run on busy cores carried 994 of 1,000 transfers/s, with a longest latency of 0.7 s.
+
 **Rejected by calculation.**
 
 - Forwarding everything again at a reconnection. After a stall, the leader holds most of it. It reads duplicates at 2.5 MB/s, and reports them, which starts a pause.

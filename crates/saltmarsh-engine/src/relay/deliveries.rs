@@ -103,8 +103,18 @@ impl Deliveries {
 
     /// Returns each participant's oldest deliveries.
     pub fn list_sample(&self) -> impl Iterator<Item = &Delivery> {
-        let participants = self.participants.values();
-        participants.flat_map(|participant| participant.by_id.values().take(SAMPLE_LENGTH))
+        self.list_sample_without(|_| false)
+    }
+
+    /// Returns each participant's oldest deliveries that `is_excluded` rejects.
+    pub fn list_sample_without(
+        &self,
+        is_excluded: impl Fn(&Delivery) -> bool + Copy,
+    ) -> impl Iterator<Item = &Delivery> {
+        self.participants.values().flat_map(move |participant| {
+            let deliveries = participant.by_id.values();
+            (deliveries.filter(move |delivery| !is_excluded(delivery))).take(SAMPLE_LENGTH)
+        })
     }
 
     /// Adds `delivery`, which must be new.

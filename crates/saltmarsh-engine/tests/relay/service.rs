@@ -468,3 +468,17 @@ fn only_the_queues_of_most_validators_excuse_a_slow_leader() {
     assert!(is_slow_leader_suspected(30));
     assert!(!is_slow_leader_suspected(150));
 }
+
+/// Each block takes more of the participant's batches than a sample has, and two more blocks' worth wait.
+#[test]
+fn leader_that_fills_its_blocks_with_a_backlog_of_single_transfers_gets_no_verdict() {
+    let mut network = Network::new(16);
+    network.finality_delay_ms = 300;
+    for index in 0..30 {
+        let pending_count = network.nodes[5].mempool.get_statistics().batch_count;
+        for _ in pending_count..(300 + 50 * index).min(1000) {
+            network.submit_batch(5, 0, 1);
+        }
+        assert_eq!(network.propose_honestly(200), 0, "block {index}");
+    }
+}
