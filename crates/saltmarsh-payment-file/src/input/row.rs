@@ -40,6 +40,8 @@ pub struct RowParser<'a> {
     has_version_8_references: bool,
     is_from_results: bool,
     reference_lines: HashMap<Reference, u32>,
+    /// The text and the value of the latest valid date. Most rows repeat it, and parsing is slow.
+    latest_date: (String, Option<TimeRange>),
 }
 
 impl<'a> RowParser<'a> {
@@ -58,6 +60,7 @@ impl<'a> RowParser<'a> {
             encoding,
             has_version_8_references: mapping.has_version_8_references,
             is_from_results: mapping.is_from_results,
+            latest_date: Default::default(),
             // A table that grows needs its old and its new memory at once.
             reference_lines: HashMap::with_capacity(
                 columns.reference_index.map_or(0, |_| expected_row_count),
@@ -150,7 +153,7 @@ impl<'a> RowParser<'a> {
     }
 
     /// Returns [`Row::execution_time`].
-    fn check_other_columns(&self, table: &Table<'_>) -> Result<TimeRange> {
+    fn check_other_columns(&mut self, table: &Table<'_>) -> Result<TimeRange> {
         let mut execution_time = None;
         for (index, (name, role)) in self
             .columns
@@ -160,9 +163,16 @@ impl<'a> RowParser<'a> {
             .enumerate()
         {
             let value = table.get_field(index);
-            let result = self.checker.check_value(role, value);
-            execution_time =
-                execution_time.max(result.map_err(|reason| anyhow!("{name} {value:?} {reason}"))?);
+            let time = match role {
+                Role::ExecutionDate if value == self.latest_date.0 => self.latest_date.1,
+                _ => (self.checker.check_value(role, value))
+                    .map_err(|reason| anyhow!("{name} {value:?} {reason}"))?,
+            };
+            if time.is_some() {
+                value.clone_into(&mut self.latest_date.0);
+                self.latest_date.1 = time;
+            }
+            execution_time = execution_time.max(time);
         }
         Ok(execution_time.unwrap_or_default())
     }
