@@ -11,6 +11,9 @@
 That alone would refuse honest use, so more is proven. A genesis account starts from the genesis, and any account from its next transfer. A client with fewer than 2f + 1 endpoints reads a busy feed to its end.
 An unproven page must also end where the query does.
 
+The first fix left one way. A height at or below `min_height` was not verified, and a caller can raise that without a certificate. A server that stated exactly that height still hid the upgrade,
+also from a feed. Every height above the latest verified block is now verified.
+
 **Costs.** One server cannot supply the statement of an account that has neither a transfer nor a checkpoint, unless the account is in a genesis of version 5. With a busy feed, it sends that feed since the checkpoint.
 
-**Tests.** `one_server_cannot_forge_a_statement_by_refusing_its_proof_or_understating_its_height` and `one_server_proves_statements_without_a_checkpoint_and_with_a_busy_feed` failed before.
+**Tests.** `one_server_cannot_forge_a_statement_by_refusing_its_proof_or_understating_its_height`, `saved_min_height_does_not_hide_the_upgrade_that_makes_a_statement_provable` and `one_server_proves_statements_without_a_checkpoint_and_with_a_busy_feed` failed before.

@@ -278,7 +278,9 @@ impl Client {
                 "finalized_height {height} is below min_height {min_height}"
             )));
         }
-        if self.shared.options.verify_proofs && height > self.min_height() {
+        // A caller's `min_height` has no certificate, so it would hide the upgrades below it.
+        let verified_height = (self.min_height()).min(self.shared.finality.get_latest_block().0);
+        if self.shared.options.verify_proofs && height > verified_height {
             self.verify_height(height, response).await?;
         }
         self.raise_min_height(height);

@@ -218,6 +218,7 @@ async fn connect_to_forger(
                     total_credits: 0,
                     total_debits: 0,
                     entries: Vec::new(),
+                    finalized_height: page.to_height,
                     ..page
                 };
                 body = serde_json::to_vec(&forged)?.into();
@@ -263,6 +264,31 @@ async fn one_server_cannot_forge_a_statement_by_refusing_its_proof_or_understati
             .then(|| build_json_response(200, &description))
     });
     check_statement(&network, &client.await, query).await;
+}
+
+/// The server states no height above the one that the client has saved, which it has not verified.
+#[tokio::test(flavor = "multi_thread")]
+async fn saved_min_height_does_not_hide_the_upgrade_that_makes_a_statement_provable() {
+    let network = start_network_with_rare_checkpoints(ProtocolVersion::V4);
+    upgrade_to_version_5(&network);
+    let bank = load_participant(&network, 0);
+    let height = send_mixed_batch(&bank).await.cursor.height;
+    let genesis = network.generated.genesis.clone();
+    let client = connect_to_forger(&network, move |request| {
+        let query = request.uri().query().unwrap_or_default();
+        let min_height = query.strip_prefix("min_height=").map(str::parse);
+        let height = min_height.map_or(Height(0), Result::unwrap_or_default);
+        let description = api::NetworkResponse::new(&genesis, genesis.validator_set(), height);
+        (request.uri().path() == api::paths::NETWORK)
+            .then(|| build_json_response(200, &description))
+    });
+    let client = client.await;
+    client.raise_min_height(height);
+    let query = StatementQuery {
+        from_height: Some(height),
+        ..build_query_until(height)
+    };
+    check_statement(&network, &client, query).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
