@@ -7,7 +7,8 @@
 **Cause.** The search for later transitions continued after its timeout, so that an operator can read the last running validator.
 
 **Fix.** It fails instead if the configuration names a participant and token files, and lists at least 2f + 1 and three validators. With fewer, the client already trusts those that answer.
-Options that a program builds itself name no participant, and keep the old rule.
+Options that a program builds itself name no participant, and keep the old rule. So does a file named `operator.token`:
+without that exception, `saltmarsh status` could not read the last validator of a generated network, which an existing test caught.
 
 **Costs.** Such a participant needs a `url` to reach a validator while fewer than f + 1 answer.
 

@@ -84,8 +84,10 @@ impl ClientOptions {
             entries = list_local_endpoints(&file.genesis_file)?;
         }
         let (mut endpoints, mut files) = (Vec::new(), CredentialFiles::default());
+        // A generated network's configuration names a participant, but has the operator's token.
+        let mut token_files = entries.iter().filter_map(|entry| entry.token_file.as_ref());
         files.has_participant_tokens = file.participant.is_some()
-            && (file.endpoints.iter()).any(|entry| entry.token_file.is_some());
+            && token_files.any(|path| !path.ends_with(OPERATOR_TOKEN_FILE_NAME));
         for EndpointEntry {
             validator,
             url,
