@@ -4,7 +4,8 @@
 
 **A crash at the exit.** `balance` died of `SIGSEGV` in 21 of 50 runs with a module that uses OpenSSL. A command opens sessions at all validators but needs only some,
 so a background signature ran while OpenSSL's exit handler freed its data. The [earlier fix](token-crashes-at-exit.md) covered only the destructors of finished calls.
-The SDK now registers its own exit handler after the module's, which waits up to 2 s for running calls and refuses later ones. Waiting in the command line would not have protected Python or other programs.
+The SDK now registers its own exit handler after the module's, which waits up to 2 s for running calls and refuses later ones. Registering it only when the key is opened fixed nothing: OpenSSL registers its own at the first signature, so the SDK registers again after that.
+Waiting in the command line would not have protected Python or other programs.
 `exit_handler_of_a_module_runs_after_its_last_call` tests that handler.
 
 **A locked token.** A signer replaces a session that blocks for 10 s. With a login of 35 s, each replacement sent the same outdated PIN, and the third locked the token.

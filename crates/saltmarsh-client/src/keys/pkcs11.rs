@@ -1,7 +1,7 @@
 //! ML-DSA-44 keys in a token that implements PKCS#11 3.2, such as a hardware security module.
 
 use std::panic::resume_unwind;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
@@ -32,6 +32,8 @@ pub struct Pkcs11Signer {
     token: Replaceable<Token>,
     /// It never has a session.
     template: Mutex<Token>,
+    /// A module can register its exit handler as late as in the first signature.
+    exit_handler: Once,
 }
 
 /// A value that is used by one thread at a time, and replaced if a thread blocks while using it.
@@ -80,6 +82,7 @@ impl Pkcs11Signer {
                 public_key: token.read_public_key()?,
                 template: Mutex::new(token.clone_without_session()),
                 token: Replaceable::new(token),
+                exit_handler: Once::new(),
             })
         });
         register_exit_handler();
@@ -94,7 +97,7 @@ impl Signer for Pkcs11Signer {
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
         let create_token = || self.template.lock().clone_without_session();
-        run_on_temporary_thread(|| {
+        let signature = run_on_temporary_thread(|| {
             self.token
                 .use_value(SESSION_TIMEOUT, create_token, |token| {
                     let had_session = token.session.is_some();
@@ -103,7 +106,9 @@ impl Signer for Pkcs11Signer {
                         result => result,
                     }
                 })
-        })
+        })?;
+        self.exit_handler.call_once(register_exit_handler);
+        Ok(signature)
     }
 }
 
