@@ -27,7 +27,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use saltmarsh_api::normalize_base_url;
 use tower::Service;
-use tower::util::MapResponse;
+use tower::timeout::Timeout;
+use tower::util::{MapFuture, MapResponse};
 
 use self::single_use::{BoxError, ConnectionClosed, SingleUseConnector};
 pub(crate) use self::stream_limit::StreamLimit;
@@ -36,6 +37,8 @@ use crate::credential_files::WatchedFile;
 
 /// The addresses of one family share this time. The other family is dialed after 300 ms.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Covers TCP, a proxy's tunnel and TLS, and leaves a read the time for a second connection.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that is silent for this long sends a PING, which keeps a firewall's state alive.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,6 +75,7 @@ impl Reconnection {
             + 'static,
         C::Response: hyper::rt::Read + hyper::rt::Write + Connection + Unpin + Send + 'static,
     {
+        let connector = MapFuture::new(Timeout::new(connector, HANDSHAKE_TIMEOUT), Box::pin);
         let connector = MapResponse::new(connector, move |stream| limit.observe_stream(stream));
         match self {
             Self::OnDemand => build_http2_client(connector),
@@ -221,6 +225,15 @@ fn parse_proxies(get_variable: impl Fn(&str) -> Option<String>) -> Result<Matche
             .unwrap_or_default()
     };
     let (variable, url) = find_variable(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"]);
+    // The matcher accepts these schemes, but the connector cannot use them.
+    if url
+        .trim()
+        .to_ascii_lowercase()
+        .split_once("://")
+        .is_some_and(|(scheme, _)| scheme.starts_with("socks"))
+    {
+        return Err(ConfigError::Proxy { variable });
+    }
     Matcher::builder()
         // Windows user names have the form DOMAIN\USER.
         .https(url.trim().replace('\\', "%5C"))

@@ -80,6 +80,20 @@ async fn tunnels_https_but_not_http_through_a_proxy() {
     accept_request(&build_proxied_client(&url, proxy_address), &url, &validator).await;
 }
 
+#[tokio::test]
+async fn closes_a_connection_whose_handshake_stalls() {
+    let (listener, address) = bind_listener().await;
+    let url = format!("https://{address}");
+    let client = build_proxied_client(&url, address);
+    let mut stream = accept_request(&client, &url, &listener).await;
+    stream.read_u8().await.unwrap();
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(11)).await;
+    tokio::time::resume();
+    let result = timeout(TIMEOUT, stream.read_to_end(&mut Vec::new())).await;
+    result.unwrap().unwrap();
+}
+
 #[test]
 fn proxy_variable_is_used_or_refused_but_never_ignored() {
     let target: Uri = "https://validator.invalid".parse().unwrap();
@@ -96,6 +110,7 @@ fn proxy_variable_is_used_or_refused_but_never_ignored() {
         "http://user:secret\u{e4}@proxy.invalid",
         "\"http://proxy.invalid\"",
         "htp://proxy.invalid",
+        "socks5://proxy.invalid",
         "http://",
     ] {
         let message = parse_value(value).expect_err(value).to_string();
