@@ -213,4 +213,15 @@ impl NodeState {
             .record_inode_counts(statistics.f_favail, statistics.f_files);
         Ok(())
     }
+
+    /// Returns the number of blocks that are recorded as pruned, while backfill may get some from peers.
+    pub fn count_regainable_blocks(&self) -> u64 {
+        if !self.services.may_regain_pruned_history() || !self.has_space_for_backfill() {
+            return 0;
+        }
+        let ranges = self.services.block_store.list_pruned_ranges().into_iter();
+        ranges
+            .map(|range| range.end().0 - range.start().0 + 1)
+            .sum()
+    }
 }

@@ -46,6 +46,8 @@ pub struct BackupSummary {
     pub size: BackupSize,
     /// The time of the last block.
     pub tip_timestamp_ms: u64,
+    /// Whether a finalization covers the last block. Catch-up stores blocks before theirs.
+    pub is_tip_certified: bool,
     /// The heights whose blocks are in the backup.
     pub local_heights: Vec<RangeInclusive<Height>>,
     /// The same, together with those that are pruned and whose objects the archive lists.
@@ -354,6 +356,10 @@ impl BackupWriter<'_> {
         let summary = BackupSummary {
             size: self.size,
             tip_timestamp_ms: store.get_tip().timestamp_ms,
+            is_tip_certified: store
+                .get_latest_finalization()
+                .map_or(Height(0), |latest| latest.header.height)
+                >= tip_height,
             local_heights: store.list_stored_ranges(false),
             is_complete,
             has_missing_data: !store.list_missing_ranges().is_empty(),

@@ -5,7 +5,6 @@
 mod backup;
 mod block_store;
 mod copy;
-mod current_tip_lock;
 #[cfg(test)]
 mod decoder_testing;
 mod envelope;
@@ -14,6 +13,7 @@ mod evidence_store;
 mod file_system;
 mod frame;
 mod snapshot_store;
+mod status_lock;
 mod wal;
 
 pub use backup::{BackupSize, BackupSummary, back_up_history, can_restore_ledger};
@@ -29,13 +29,13 @@ pub use block_store::{
     read_restart_history,
 };
 pub use copy::copy_history;
-pub use current_tip_lock::CurrentTipLock;
 pub use error::{Result, StorageError, reject_newer_format};
 pub use evidence_store::{EvidenceStore, MAX_EVIDENCE_COUNT};
 #[cfg(feature = "memory")]
 pub use file_system::MemoryFileSystem;
 pub use file_system::{DiskFileSystem, File, FileSystem, create_private_directory};
 pub use snapshot_store::{PinnedSnapshot, SnapshotStore};
+pub use status_lock::{NodeStatus, StatusLock};
 pub use wal::{
     MAX_WAL_RECORD_BYTES, ProcessIds, RestartFiles, ScannedWal, Wal, WalConfig, WalReleaser,
 };

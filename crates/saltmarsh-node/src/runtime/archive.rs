@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 
 use saltmarsh_engine::Archiver;
 use saltmarsh_ledger::{Checkpoint, CheckpointJob};
-use saltmarsh_storage::CurrentTipLock;
+use saltmarsh_storage::{NodeStatus, StatusLock};
 
 use super::membership::Membership;
 use crate::clock::read_clocks;
@@ -56,7 +56,8 @@ pub(super) fn run_archive_loop(
     membership: Option<&Membership>,
 ) -> Result<()> {
     let store = &node.services.block_store;
-    let mut tip_lock = CurrentTipLock::new(&node.config.data_directory);
+    let [mut tip_lock, mut history_lock] = [NodeStatus::CurrentTip, NodeStatus::RegainingHistory]
+        .map(|status| StatusLock::new(&node.config.data_directory, status));
     // The tip's height when this validator last reached its peers.
     let mut reached_height = None;
     loop {
@@ -64,6 +65,7 @@ pub(super) fn run_archive_loop(
         reached_height = node.has_caught_up().then_some(height);
         let is_flushed = |height| store.get_durable_height() >= height;
         tip_lock.set_held(reached_height.is_some_and(is_flushed));
+        history_lock.set_held(node.count_regainable_blocks() > 0);
         let deadline = archiver.step(read_clocks())?;
         tip_lock.set_held(reached_height.is_some_and(is_flushed));
         node.measure_free_space()?;

@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 
-use saltmarsh_node::read_json;
-use saltmarsh_storage::{BlockStore, BlockStoreConfig, CurrentTipLock, DiskFileSystem};
-use saltmarsh_types::{Decode, Encode, Epoch, ExecutedBlock, Height};
+use saltmarsh_node::{NodeConfig, read_json};
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, NodeStatus, StatusLock};
+use saltmarsh_types::{Decode, Encode, Epoch, ExecutedBlock, Header, Height};
 
 use crate::disk_loss::parse_field;
 use crate::support::{Network, Output, build_command, wait_until};
@@ -133,7 +133,11 @@ fn backup_of_a_running_validator_without_current_blocks_is_kept_but_fails() {
     let path = network.get_path("validators/0/data/blocks/commit-1");
     wait_until(|| path.exists());
     assert_backup_fails(&network, "empty", "0");
-    assert!(!CurrentTipLock::is_held(&network.get_path("validators/0/data")).unwrap());
+    assert!(
+        !NodeStatus::CurrentTip
+            .is_set(&network.get_path("validators/0/data"))
+            .unwrap()
+    );
 
     network.cluster.stop_all();
     network.start_validators();
@@ -207,6 +211,17 @@ fn backup_fails_if_its_validator_has_stalled_in_constant_block_time() {
     output.assert_result(1, "stores no current block");
 }
 
+/// Runs a backup of validator 0 whose clock has the time of `tip`.
+fn run_backup_at(network: &Network, tip: &Header, arguments: &str) -> Output {
+    let now_ms = saltmarsh_node::read_clocks().unix_ms;
+    let offset_s = format!("-{}", (now_ms - tip.timestamp_ms) / 1000);
+    network.run_with_fault(
+        0,
+        &format!("backup {arguments}"),
+        ("CLOCK_OFFSET_S", &offset_s),
+    )
+}
+
 #[test]
 fn backup_fails_while_its_validator_backfills() {
     let (network, source, store) = replace_running_disk();
@@ -219,16 +234,67 @@ fn backup_fails_while_its_validator_backfills() {
         .unwrap()
         .into_option();
     (store.install_base(&tip, frontier.unwrap(), validators.into_option().unwrap())).unwrap();
-    let run_backup = |arguments: &str| {
-        let now_ms = saltmarsh_node::read_clocks().unix_ms;
-        let offset_s = format!("-{}", (now_ms - tip.timestamp_ms) / 1000);
-        network.run_with_fault(0, arguments, ("CLOCK_OFFSET_S", &offset_s))
-    };
-    run_backup("backup partial").assert_result(1, "still backfilling");
+    store
+        .append_blocks(&[], source.get_latest_finalization())
+        .unwrap();
+    store.flush().unwrap();
+    let run_backup = |arguments| run_backup_at(&network, &tip, arguments);
+    run_backup("partial").assert_result(1, "still backfilling");
     assert!(network.get_path("partial/blocks/commit-0").exists());
-    run_backup("backup completed --previous source").assert_result(0, "with blocks 0 to");
+    run_backup("completed --previous source").assert_result(0, "with blocks 0 to");
     drop(store);
-    run_backup("backup stopped").assert_result(0, "the backup lacks blocks");
+    run_backup("stopped").assert_result(0, "the backup lacks blocks");
+}
+
+#[test]
+fn backup_fails_until_catch_up_has_stored_the_certificate_of_its_tip() {
+    let (network, source, store) = replace_running_disk();
+    let block = source.get_block(Height(1)).unwrap().into_option().unwrap();
+    store.append_blocks(&[block], None).unwrap();
+    let tip = store.flush().unwrap();
+    run_backup_at(&network, &tip, "uncertified").assert_result(1, "no audit can verify");
+    drop(store);
+    run_backup_at(&network, &tip, "stopped").assert_result(0, "no audit can verify");
+}
+
+#[test]
+fn backup_fails_while_its_validator_regains_pruned_blocks() {
+    let mut network = Network::generate(4, |_| {});
+    let path = network.generated.layout.get_node_config_file(0);
+    let mut config = NodeConfig::load(&path).unwrap();
+    (
+        config.storage.max_payload_bytes,
+        config.storage.prune_without_archive,
+    ) = (Some(1), true);
+    config.save(&path).unwrap();
+    network.start_validators();
+    let height = network.settle_transfer();
+    network.seal_block(height);
+    wait_until(|| network.get_gauge(0, "prune_height") > height);
+    network.cluster.stop_all();
+
+    // The test stands in for a node whose download takes longer than the backup.
+    let data_directory = &config.data_directory;
+    let genesis = read_json(&network.get_path("genesis.json")).unwrap();
+    let file_system = Arc::new(DiskFileSystem::open(data_directory).unwrap());
+    let store = BlockStore::open(file_system, &genesis, BlockStoreConfig::default()).unwrap();
+    let mut lock = StatusLock::new(data_directory, NodeStatus::RegainingHistory);
+    run_backup_at(&network, &store.get_tip(), "pruned").assert_result(0, "the backup lacks blocks");
+    lock.set_held(true);
+    run_backup_at(&network, &store.get_tip(), "partial").assert_result(1, "still backfilling");
+    drop((lock, store));
+
+    config.storage.max_payload_bytes = None;
+    config.save(&path).unwrap();
+    let is_regaining = || NodeStatus::RegainingHistory.is_set(data_directory).unwrap();
+    network.cluster.start_validator(0).unwrap();
+    wait_until(is_regaining);
+    assert_ne!(network.get_gauge(0, "sync_missing_blocks"), 0);
+    for index in 1..4 {
+        network.cluster.start_validator(index).unwrap();
+    }
+    wait_until(|| !is_regaining());
+    assert_eq!(network.get_gauge(0, "sync_missing_blocks"), 0);
 }
 
 /// Returns the arguments of `recover sign` for the four reports.

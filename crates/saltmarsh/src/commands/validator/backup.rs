@@ -16,7 +16,7 @@ use saltmarsh_storage::{
 };
 use saltmarsh_types::{Epoch, Genesis, Height, Validator};
 
-use super::current_tip::{get_child_epoch, wait_for_current_tip};
+use super::current_tip::{get_child_epoch, wait_for_current_tip, wait_for_regained_history};
 use crate::output::format_timestamp;
 
 /// Three flush intervals.
@@ -31,6 +31,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     };
     let started_at_ms = read_clocks().unix_ms;
     let is_behind = !wait_for_current_tip(&config.data_directory, &genesis, started_at_ms)?;
+    let is_regaining = !wait_for_regained_history(&config.data_directory)?;
     let is_running = DiskFileSystem::is_locked(&config.data_directory)?;
     let summary = back_up_history(
         &genesis,
@@ -94,10 +95,18 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
         format_timestamp(summary.tip_timestamp_ms)
     );
     ensure!(
-        !(is_running && summary.has_missing_data),
+        !(is_running && summary.has_missing_data) && (summary.is_complete || !is_regaining),
         "{} is written, but lacks blocks or epoch files that the running validator is still backfilling; keep the older backups. Repeat the backup when saltmarsh_sync_missing_blocks is 0, pass the last backup as --previous, or take it on another validator. To back up this disk as it is, stop the validator first",
         directory.display()
     );
+    if !summary.is_tip_certified {
+        let message = format!(
+            "{} is written, but no audit can verify its last blocks, whose certificate catch-up had not stored yet; keep the older backups, and repeat this one when /health/ready passes",
+            directory.display()
+        );
+        ensure!(!is_running, message);
+        print_diagnostic!("warning: {message}");
+    }
     Ok(())
 }
 

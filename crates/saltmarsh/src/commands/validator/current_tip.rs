@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use saltmarsh_engine::ArchiverConfig;
-use saltmarsh_storage::{BlockStore, BlockStoreConfig, CurrentTipLock, DiskFileSystem};
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, NodeStatus};
 use saltmarsh_types::{Epoch, Genesis, Header, Height, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REGAINED_HISTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Waits until the stored tip is current as of `started_at_ms`, or no validator has `data_directory`
 /// open. Returns `false` after a timeout, which covers a start, a failed leader and a slow flush.
@@ -33,13 +34,26 @@ pub fn wait_for_current_tip(
             is_time_constant || tip.timestamp_ms > started_at_ms + parameters.max_clock_skew_ms;
         if tip.height > Height(0)
             && started_at_ms.saturating_sub(tip.timestamp_ms) <= max_age_ms
-            && (!is_ahead || (has_advanced && CurrentTipLock::is_held(data_directory)?))
+            && (!is_ahead || (has_advanced && NodeStatus::CurrentTip.is_set(data_directory)?))
         {
             break;
         }
         let timeout_ms =
             2 * max_age_ms + parameters.max_clock_skew_ms + 8 * parameters.view_timeout_ms;
         if elapsed > Duration::from_millis(timeout_ms) {
+            return Ok(false);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(true)
+}
+
+/// Waits while a running node may regain pruned blocks. Returns `false` after a timeout, which covers
+/// the time in which its peers refuse them after a start.
+pub fn wait_for_regained_history(data_directory: &Path) -> Result<bool> {
+    let deadline = Instant::now() + REGAINED_HISTORY_TIMEOUT;
+    while NodeStatus::RegainingHistory.is_set(data_directory)? {
+        if Instant::now() > deadline {
             return Ok(false);
         }
         std::thread::sleep(POLL_INTERVAL);
