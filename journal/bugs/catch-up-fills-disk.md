@@ -17,3 +17,6 @@ For the first reason, a catch-up of at most 10,000 transfers still proceeds.
 **Cost.** A validator with less than 128 MiB and nothing to prune now stays behind, where it used to catch up until its disk was full.
 
 **Tests.** `long_catch_up_writes_nothing_until_the_disk_has_space`, `short_catch_up_completes_on_a_full_disk`.
+
+**A fault of the first fix,** found by an independent test of it, by a model: a payload's age was measured from the tip, which the pause stops. With only `max_payload_age_s`, the pause never ended.
+The age now counts from the latest verified finalization: `paused_catch_up_prunes_by_the_time_of_its_target`.

@@ -79,7 +79,7 @@ impl ArchiverConfig {
     ) -> Result<Height, StorageError> {
         let block_store = &services.block_store;
         let tip = block_store.get_tip();
-        let policy = self.get_prune_policy(now.unix_ms, &tip);
+        let policy = self.get_prune_policy(now.unix_ms, &get_latest_header(services));
         if policy == PrunePolicy::default() {
             return Ok(Height(0));
         }
@@ -96,6 +96,17 @@ impl ArchiverConfig {
             .max(block_store.get_prune_height())
             .min(oldest_snapshot.unwrap_or_default()))
     }
+}
+
+/// Returns the latest header that is known to be final. While catch-up waits for space, the tip does not
+/// advance, so its time would select nothing to prune.
+fn get_latest_header(services: &Services) -> Header {
+    let (tip, target) = (
+        services.block_store.get_tip(),
+        services.highest_target.lock().clone(),
+    );
+    let target = target.filter(|target| target.header.height > tip.height);
+    target.map_or(tip, |target| target.header.clone())
 }
 
 /// Returns about the size that a scrub pass reads.
@@ -241,7 +252,9 @@ impl Archiver {
     fn prune_payloads(&self, now: Now) -> Result<(), StorageError> {
         let block_store = &self.services.block_store;
         let tip = block_store.get_tip();
-        let policy = self.config.get_prune_policy(now.unix_ms, &tip);
+        let policy = self
+            .config
+            .get_prune_policy(now.unix_ms, &get_latest_header(&self.services));
         // A peer cannot authenticate a snapshot before a final header contains its state root.
         let oldest_snapshot = self.services.snapshots.get_oldest_retained_height();
         let min_retained_height = oldest_snapshot

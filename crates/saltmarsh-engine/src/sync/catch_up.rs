@@ -50,6 +50,8 @@ struct Download {
     /// Whether the tip is known to be an ancestor of the target.
     is_tip_ancestor: bool,
     needs_newer_target: bool,
+    /// When a paused download next renews its target, whose time lets pruning by age continue.
+    next_renewal_at: Duration,
     /// Whether the next verified finalization replaces the target even if it is lower.
     accepts_lower_target: bool,
 }
@@ -243,6 +245,10 @@ impl CatchUp {
             if is_paused {
                 // A pause is no stall, which would start a snapshot download.
                 download.progressed_at = step.now;
+                if step.now >= download.next_renewal_at {
+                    download.next_renewal_at = step.now + self.config.stall_timeout;
+                    download.needs_newer_target = true;
+                }
             }
             if step.now
                 >= download.progressed_at.max(step.tip_changed_at) + self.config.stall_timeout

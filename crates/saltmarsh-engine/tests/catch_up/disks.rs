@@ -1,5 +1,7 @@
 //! A full disk, and damage that no reader finds.
 
+use std::time::Duration;
+
 use saltmarsh_types::ParticipantId;
 use saltmarsh_types::testing::build_transfer;
 
@@ -40,6 +42,23 @@ fn long_catch_up_writes_nothing_until_the_disk_has_space() {
     assert_eq!(cluster.get_progress().stored_chunk_count, 0);
     set_full_disk(&mut cluster, false);
     cluster.wait_until(Cluster::has_subject_rejoined);
+}
+
+#[test]
+fn paused_catch_up_prunes_by_the_time_of_its_target() {
+    let mut cluster = Cluster::with_config(4, |index, config| {
+        config.archiver.max_payload_age = (index == SUBJECT).then_some(Duration::from_secs(40));
+    });
+    cluster.finalize_blocks(70);
+    cluster.get_store(SUBJECT).flush().unwrap();
+    cluster.crash_node(SUBJECT);
+    finalize_transfers(&mut cluster, 28, 1000);
+    cluster.start_node(SUBJECT);
+    set_full_disk(&mut cluster, true);
+    cluster.finalize_blocks(100);
+    let store = cluster.get_store(SUBJECT);
+    assert!(store.get_tip().total_transfer_count < 1000);
+    assert_ne!(store.get_prune_height().0, 0);
 }
 
 #[test]
