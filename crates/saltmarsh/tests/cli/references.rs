@@ -242,7 +242,13 @@ fn does_not_report_a_text_reference_that_recurs_in_another_directory_as_settled(
         "columns.note = 'reference_part'",
     )
     .unwrap();
-    pay_month("2/payroll.csv", "February", "--mapping mapping.toml").assert_result(0, "");
+    // January's run is within the duplicate window, and has the same accounts and amount.
+    pay_month(
+        "2/payroll.csv",
+        "February",
+        "--mapping mapping.toml --allow-duplicate",
+    )
+    .assert_result(0, "");
     assert_paid_amount(&network, 2);
 }
 
