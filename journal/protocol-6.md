@@ -32,7 +32,7 @@ The first plan was to withhold votes under version 5 too. But validators of rele
 for a block that the other cannot extend, and one faulty leader could stop a rolling upgrade. Under earlier versions, only the mempool applies the rule, and a faulty leader can bypass it.
 
 No test can tell a new proposal of the validators from a reversed one under those versions. The mempool therefore fails closed on a restarted network: it admits only a proposal
-that changes to version 6 and has no other effect than the parameters. Updates stay allowed, because they replace the stolen keys that a restart reinstates.
+that changes to version 6 and has no other effect. Updates stay allowed, because they replace the stolen keys that a restart reinstates.
 
 ## Cost
 

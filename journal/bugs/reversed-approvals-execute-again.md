@@ -15,3 +15,14 @@
 **Remains.** Until a network changes to protocol version 6, a faulty leader can include such an approval, and a reversed update stays valid until its validator submits another.
 
 **Tests.** `crates/saltmarsh-ledger/tests/ledger/incarnations.rs`, `crates/saltmarsh/tests/cli/reversed_approvals.rs`.
+
+**Faults of the first fix,** found by an independent test of it, by a model:
+
+| Fault | Correction |
+|---|---|
+| `verify --validators` refused a set with the new field `incarnation`, which the Python verifier accepted. | The strict reader of anchors skips that key. |
+| `export validators` and the proposals needed f + 1 endpoints. | They use the client's ordinary check. An outdated incarnation is only refused. |
+| A reversed change to version 6 executed again with its parameters. | Only a change without new parameters is admitted. |
+| A node that exited at the change and was then upgraded did not mark its directory, so release 0.5.0 wrote to it. | The stored sets count too. |
+
+On a restarted network, upgraded validators refuse the proposals of release 0.5.0, which the changelog states.

@@ -6,8 +6,9 @@
 use saltmarsh_crypto::Digest;
 
 use crate::{
-    Batch, DecodeError, DescriptorContext, Height, Incarnation, MembershipProposal,
-    ProposalContext, ProtocolVersion, Reader, RestartHistory, ValidatorChange, ValidatorSet,
+    Batch, DecodeError, DescriptorContext, Height, Incarnation, MAX_ACCOUNTS, MembershipProposal,
+    Parameters, ProposalContext, Protocol, ProtocolVersion, Reader, RestartHistory,
+    ValidatorChange, ValidatorSet,
 };
 
 /// The number of leading bytes of [`ProposalContext::nonce`] that name the incarnation.
@@ -22,7 +23,7 @@ pub enum IncarnationError {
     Cancelled,
     #[error(
         "after a coordinated restart, protocol_version {0} cannot tell a new proposal from a reversed \
-         one; first approve a proposal that changes only the protocol, to version {minimum} or later",
+         one; first approve a proposal that changes only protocol_version, to version {minimum} or later",
         minimum = ProtocolVersion::V6
     )]
     UpgradeRequired(ProtocolVersion),
@@ -89,6 +90,20 @@ impl ValidatorSet {
         }
     }
 
+    /// Whether `protocol` binds approvals, and changes only the parameters that any upgrade does.
+    fn is_plain_upgrade(&self, protocol: &Protocol) -> bool {
+        let (mut expected, actual) = (*self.parameters(), protocol.parameters);
+        if expected.term_duration_ms == Parameters::default().term_duration_ms
+            && actual.term_duration_ms == Parameters::for_new_network().term_duration_ms
+        {
+            expected.term_duration_ms = actual.term_duration_ms;
+        }
+        if !self.rules().has_configurable_limits && actual.max_accounts == MAX_ACCOUNTS as u64 {
+            expected.max_accounts = actual.max_accounts;
+        }
+        protocol.version.rules().binds_approvals && actual == expected
+    }
+
     fn check_stated_incarnation(
         &self,
         actual: Incarnation,
@@ -110,7 +125,7 @@ impl MembershipProposal {
     ) -> Result<(), IncarnationError> {
         current.check_stated_incarnation(self.incarnation, expected)?;
         let is_upgrade = (self.protocol)
-            .is_some_and(|protocol| protocol.version.rules().binds_approvals)
+            .is_some_and(|protocol| current.is_plain_upgrade(&protocol))
             && self.authority.is_none()
             && self.remove.is_empty()
             && self.list_descriptors().next().is_none();

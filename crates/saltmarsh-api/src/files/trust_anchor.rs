@@ -16,7 +16,11 @@ const HASH_KEYS: [&str; 2] = ["network_id", "digest"];
 pub fn read_trust_anchor<T: Serialize + DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let contents = read_bytes(path, MAX_JSON_BYTES)?;
     let anchor = parse_json_file(path, &contents, MAX_JSON_VALUES)?;
-    let document = parse_json_file(path, &contents, MAX_JSON_VALUES)?;
+    let mut document: Value = parse_json_file(path, &contents, MAX_JSON_VALUES)?;
+    // An exported set has it for new approvals. The anchor's parser has checked it.
+    if let Some(fields) = document.as_object_mut() {
+        fields.remove("incarnation");
+    }
     let canonical =
         serde_json::to_value(&anchor).map_err(|error| FileError::invalid(path, error))?;
     match find_mismatch("the document", &document, &canonical) {

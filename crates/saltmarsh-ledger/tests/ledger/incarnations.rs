@@ -166,7 +166,18 @@ fn restarted_network_of_version_5_admits_no_proposal_of_the_validators_but_the_u
         authority: Some(keys.authority.clone()),
         ..upgrade.clone()
     };
-    for (proposal, expected) in [(combined, Err(upgrade_required)), (upgrade, Ok(()))] {
+    let mut with_parameter = upgrade.clone();
+    with_parameter
+        .protocol
+        .as_mut()
+        .unwrap()
+        .parameters
+        .max_accounts += 1;
+    for (proposal, expected) in [
+        (combined, Err(upgrade_required.clone())),
+        (with_parameter, Err(upgrade_required)),
+        (upgrade, Ok(())),
+    ] {
         let batch = fixture.build_change_batch(&approve_proposal(current, proposal));
         assert_eq!(submit_batch(&fixture, &history, &batch), expected);
     }

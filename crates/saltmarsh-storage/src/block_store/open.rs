@@ -8,6 +8,7 @@ use saltmarsh_types::{Digest, Genesis, Height, ProtocolVersion, RestartHistory};
 
 use super::archive::Archive;
 use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
+use super::epochs::read_validator_set_file;
 use super::flush::Writer;
 use super::header_files::HeaderFiles;
 use super::segment::{self, LOCATION_BYTES, SegmentBoundary, SegmentWriter};
@@ -49,6 +50,15 @@ impl BlockStore {
         let has_restarts = !restart_history.records().is_empty();
         let (mut commit_files, commit, integrity) = CommitFiles::open(&directory, has_restarts)?;
         commit_files.record_validator_set(genesis.validator_set());
+        // An earlier release stores the set that it cannot execute, and then exits.
+        let epochs = commit
+            .as_ref()
+            .and_then(|commit| commit.chain.validator_set_epochs.last());
+        if let Some(Ok(Some(set))) =
+            epochs.map(|epochs| read_validator_set_file(&directory, epochs.end - 1))
+        {
+            commit_files.record_validator_set(&set);
+        }
         let shared = Arc::new(Shared {
             config,
             checkpoint_schedule: genesis

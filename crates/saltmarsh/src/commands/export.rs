@@ -94,10 +94,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
 /// Returns the incarnation that new approvals must name. An outdated one only makes validators refuse them.
 pub async fn fetch_approval_incarnation(client: &Client) -> Result<Incarnation> {
-    let history = client
-        .fetch_restart_history(&RestartHistory::default())
-        .await?;
-    Ok(history.get_new_approval_incarnation())
+    client.update_restart_history().await?;
+    Ok(client.get_restart_history().get_new_approval_incarnation())
 }
 
 /// An existing `output` is only extended, so outdated validators cannot remove a record from it.

@@ -1,6 +1,8 @@
 //! Approvals that executed in a reversed chain, on real processes.
 
-use saltmarsh_api::files::{read_json, read_json_document};
+use std::fs;
+
+use saltmarsh_api::files::{ClientFile, read_json, read_json_document};
 use saltmarsh_client::SubmitError;
 use saltmarsh_types::{
     Batch, BatchContent, ParticipantId, ProtocolVersion, ValidatorChange, testing::build_transfer,
@@ -139,10 +141,48 @@ async fn restart_cancels_every_earlier_approval_and_admits_new_ones() {
         network.get_json(&sign_update(&network, "new-update"))["epoch"],
         2
     );
-    run_commands(&network, ["export validators".to_owned()]);
+    // An operator can list only its own validator.
+    let mut file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    file.endpoints.truncate(1);
+    file.write(&network.get_path("own.toml")).unwrap();
+    let height = network.settle_transfer();
+    run_commands(
+        &network,
+        [
+            format!("export validators --config own.toml --min-height {height}"),
+            format!("proof block {height}"),
+            "verify proof.bin --validators validators.json".to_owned(),
+        ],
+    );
     network
         .run_command("governance propose --remove 3")
         .assert_result(0, "incarnation");
+}
+
+#[test]
+fn directory_of_version_6_excludes_earlier_releases() {
+    let mut network = Network::generate(4, |spec| spec.protocol_version = ProtocolVersion::V5);
+    network.start_validators();
+    let paths = ["commit-0", "commit-1"]
+        .map(|name| network.get_path(&format!("validators/0/data/blocks/{name}")));
+    let read_versions = || {
+        paths.each_ref().map(|path| {
+            let contents = fs::read(path).unwrap();
+            contents[contents
+                .windows(8)
+                .position(|tag| tag == b"SM1:COMT")
+                .unwrap()
+                + 8]
+        })
+    };
+    network.count_transfers(0, network.settle_transfer());
+    network.cluster.stop_all();
+    assert_eq!(read_versions(), [5, 5]);
+    network.start_validators();
+    network.get_json(&approve_change(&network, "upgrade", "--protocol-version 6"));
+    network.count_transfers(0, network.settle_transfer());
+    network.cluster.stop_all();
+    assert!(read_versions().contains(&6));
 }
 
 #[tokio::test(flavor = "multi_thread")]
