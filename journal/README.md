@@ -75,6 +75,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [The restart record](restart-record.md): stating which chain is current
 - [Storing the restart record](restart-record-storage.md): keeping reversed data apart
 - [Reversed certificates](reversed-certificates.md): how clients learn of a restart
+- [One incarnation per client](one-incarnation-per-client.md): failing every call instead of repairing each cache
 - [An independent check of the restart record](restart-record-check.md): what a review of the record found
 
 ## Ledger and governance
@@ -88,6 +89,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [One value for the rules of a protocol version](protocol-rules.md): one type instead of version comparisons
 - [Protocol version 5](protocol-5.md): its features and formats
 - [Releasing protocol version 5](protocol-5-release.md): testing and freezing it
+- [Protocol version 6](protocol-6.md): binding approvals to their incarnation
 - [Upgrading a running 0.1.0 network](upgrade-from-0.1.0.md): keeping journaled votes valid
 
 ## Cryptography and proofs
@@ -106,6 +108,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 ## API and monitoring
 
+- [Three leaks that remain](remaining-leaks.md): what a fix of each would need
 - [What the API reads, and how it is woken](node-runtime.md): consistent reads beside consensus
 - [Memory and fairness of the API](api-resources.md): limits against hostile clients
 - [API connections per token](connection-shares.md): limiting one token's connections
