@@ -10,3 +10,5 @@ because a gap hid a dated copy. Its feed also failed after a restart, because it
 
 **Tests.** `refuses_a_dated_copy_after_the_window`, `refuses_a_relisted_row_with_its_date_but_pays_the_next_payroll`, `refuses_a_run_whose_references_and_run_id_have_changed`,
 `refuses_a_row_that_a_single_transfer_without_a_reference_has_paid`, `refuses_to_finish_an_old_run_whose_id_an_equal_payroll_can_reuse`.
+
+**Open.** The search for single transfers stops after 32 feed pages per payer, with a warning. Simultaneous runs of different files can both pay a row.

@@ -9,3 +9,5 @@
 **Fix.** The plan takes the later of that median and the median of all reports.
 
 **Test.** `wrong_clock_does_not_change_the_restart_view_although_the_other_reports_are_outdated`.
+
+**Open.** If more than f clocks are behind, both medians are too low.

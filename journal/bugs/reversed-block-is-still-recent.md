@@ -14,3 +14,5 @@
 No report shows how far the time of a lost chain was ahead, and a wait for the worst case would delay every restart.
 
 Test: `restart_ends_only_once_clients_take_the_reversed_blocks_for_old_ones`.
+
+**Also open.** A client whose clock is behind takes a reversed block for a recent one for as long as that lag.
