@@ -14,5 +14,6 @@ A block that took all 64 thus seemed to leave none waiting, which reset the part
 **Rejected.** Giving no latency budget to a participant with more batches than the sample. A leader could cause that backlog itself.
 
 **Cost.** One more lookup per batch of a block, on the batch thread.
+In three alternating runs of `peak_singles` with 13 validators and 10 s of load on idle cores, the p99 was 121.0, 101.6 and 101.6 ms with 0.5.0, and 100.5, 102.8 and 101.8 ms with this change and those before it.
 
 **Open.** A verdict of the latency rule still lasts for the whole term, so rare false ones accumulate. Twice the capacity on narrow links was not measured again.
