@@ -9,3 +9,5 @@
 **Fix.** `sign` writes its vote only once the clock has passed that expiry, which costs up to 70 s by default. A faulty first leader of the next epoch can still repeat the old block time. Such a restart reverses nothing, so that batch executes at most once.
 
 **Test.** `votes_wait_for_the_expiry_of_batches_only_if_the_restart_block_keeps_its_time`.
+
+**Expected failure.** `earlier_batch_gets_no_votes_after_a_restart_block_that_ends_an_epoch`.

@@ -12,3 +12,5 @@ because a gap hid a dated copy. Its feed also failed after a restart, because it
 `refuses_a_row_that_a_single_transfer_without_a_reference_has_paid`, `refuses_to_finish_an_old_run_whose_id_an_equal_payroll_can_reuse`.
 
 **Open.** The search for single transfers stops after 32 feed pages per payer, with a warning. Simultaneous runs of different files can both pay a row.
+
+**Expected failure.** `refuses_a_row_that_a_single_transfer_has_paid_over_32_pages_earlier`.

@@ -7,3 +7,5 @@
 **Cause.** An expiry has no receipt, so the proof is a complete range without a resolution.
 
 **Open.** A fix needs [another proof format](../remaining-leaks.md).
+
+**Expected failure.** `proof_of_an_expired_hold_has_no_other_receipt`.

@@ -11,3 +11,5 @@
 **Cost.** With fewer than f + 1 validators, proofs are unavailable during a stall, unless the client is pinned or has `confirmation_count = 1`.
 
 Test: `one_validator_proves_nothing_with_a_chain_that_has_stopped_unless_it_is_trusted`.
+
+**Expected failure.** `one_validator_proves_nothing_with_old_blocks_whose_height_advances`.

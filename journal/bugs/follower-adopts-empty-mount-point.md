@@ -15,3 +15,5 @@ The first idea was to treat every empty follower as replaced. A new follower wit
 **Remains.** A follower that loses its key directory too looks like a new one. Its archive must be mounted before the first start, like any new archive.
 
 **Test.** `follower_with_a_replaced_disk_takes_no_empty_mount_point_for_its_archive`.
+
+**Expected failure.** `follower_whose_disk_was_replaced_under_release_0_5_0_takes_no_empty_mount_point`.

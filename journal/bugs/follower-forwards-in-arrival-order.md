@@ -7,3 +7,5 @@
 **Cause.** The follower forwards from one queue, and repeats every pending batch after 1.5 s.
 
 **Open.** No fix was tried. The queue needs turns per participant.
+
+**Expected failure.** `backlog_of_one_participant_delays_no_batch_of_another`.

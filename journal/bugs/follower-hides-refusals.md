@@ -7,3 +7,5 @@
 **Cause.** A source drops such batches without an answer, and its position states only that it serves reads.
 
 **Open.** No fix was tried. The position could state whether the source accepts batches.
+
+**Expected failure.** `follower_is_not_ready_while_its_only_source_refuses_batches`.

@@ -20,3 +20,5 @@ The age of the block is compared with the uptime, so a wall clock that is correc
 **Limit.** If block time is ahead by more than `max_clock_skew_ms`, as just after a coordinated restart, or if a faulty source understates its height while block time is ahead, only the claims protect the follower.
 
 **Test.** `follower_with_an_empty_disk_serves_no_lower_height_from_a_source_that_lags`, `block_time_that_is_ahead_does_not_prove_a_height_below_a_source`.
+
+**Expected failure.** `block_time_that_is_ahead_by_over_the_skew_does_not_prove_a_height_below_a_source`.

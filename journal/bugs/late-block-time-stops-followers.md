@@ -7,3 +7,5 @@
 **Cause.** With default parameters, voters tolerate a lag of 25 s, and followers one of 10 s.
 
 **Open.** No fix was tried. Both bounds should come from one value.
+
+**Expected failure.** `leader_is_replaced_before_its_block_time_is_too_old_for_followers`.

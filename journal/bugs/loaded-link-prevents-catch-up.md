@@ -7,3 +7,4 @@
 **Cause.** Not traced. Probably the leader keeps sending it shards, which leave catch-up less than the rate of the chain.
 
 **Open.** No fix was tried. The leader could omit the shard of a peer that is catching up.
+The simulator does not reproduce it: on saturated links of 10 Mbit/s, the validator rejoined in 16 to 19 s.

@@ -11,3 +11,5 @@
 **Test.** `wrong_clock_does_not_change_the_restart_view_although_the_other_reports_are_outdated`.
 
 **Open.** If more than f clocks are behind, both medians are too low.
+
+**Expected failure.** `later_restart_has_a_higher_view_although_most_clocks_are_behind`.

@@ -28,3 +28,5 @@ After false reports, one run on busy cores carried 994 of 1,000 transfers/s, wit
 **Cost.** A faulty leader can make a validator send its credit once per T. No change of the main path was [measurable](read-budget-prolongs-a-stall.md).
 
 **Open.** During a pause, the participant still has only the rate of offers. A faulty leader can renew it throughout its own term.
+
+**Expected failure.** `false_reports_of_duplicates_cause_no_backlog_during_the_term_of_their_reporter`.

@@ -12,3 +12,5 @@ Operators can have [different archives](archive-warning-splits-signers.md), so t
 **Not done.** The restart does not import those blocks. No attempt was made: that needs a new path that executes and stores blocks on a stopped validator.
 
 **Test.** `restart_reports_the_archived_blocks_that_it_reverses`.
+
+**Expected failure.** `restart_from_a_backup_keeps_the_later_blocks_of_the_archive`.

@@ -26,3 +26,5 @@
 | A node that exited at the change and was then upgraded did not mark its directory, so release 0.5.0 wrote to it. | The stored sets count too. |
 
 On a restarted network, upgraded validators refuse the proposals of release 0.5.0, which the changelog states.
+
+**Expected failure.** `cancelled_approval_gets_no_votes_under_version_5`.

@@ -16,3 +16,5 @@ No report shows how far the time of a lost chain was ahead, and a wait for the w
 Test: `restart_ends_only_once_clients_take_the_reversed_blocks_for_old_ones`.
 
 **Also open.** A client whose clock is behind takes a reversed block for a recent one for as long as that lag.
+
+**Expected failure.** `one_validator_proves_nothing_with_a_stopped_chain_that_is_ahead_of_the_clock`.

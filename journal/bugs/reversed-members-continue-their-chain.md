@@ -22,3 +22,5 @@ A faulty member that also holds the voting and transport keys of enough removed 
 **What no rule can fix.** Reversed members that reach at most one validator of the current chain see exactly what one faulty member with retired keys can show them. They continue until their operators stop them.
 
 **Test.** `reversed_members_stop_although_they_reach_each_other_before_the_signers`, `neither_one_member_nor_removed_validators_stop_the_others_with_retired_keys`. The random restarts of the simulator now also reverse additions and removals.
+
+**Expected failure.** `reversed_members_serve_nothing_while_they_reach_no_signer`.

@@ -7,3 +7,5 @@
 **Cause.** `Stream::is_late` excuses a source while anything is queued, and the repeated block stays queued.
 
 **Open.** No fix was tried. Only blocks above the tip should count.
+
+**Expected failure.** `follower_replaces_a_slow_source_that_keeps_a_message_queued`.

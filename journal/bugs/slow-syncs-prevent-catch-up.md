@@ -7,3 +7,5 @@
 **Cause.** From reading: each import of about 8 MiB waits for its own flush, whereas consensus overlaps its syncs.
 
 **Open.** No fix was tried. Imports could be flushed in the background.
+
+**Expected failure.** `validator_regains_5_s_although_the_syncs_of_a_flush_take_500_ms`.

@@ -7,3 +7,5 @@
 **Cause.** It learns of a restart only from a peer. Until then it sees a stall, and a stalled validator serves reads.
 
 **Open.** No fix was tried. It could refuse or mark reads after a long stall, at the cost of reads during every outage.
+
+**Expected failure.** `validator_that_ran_through_a_restart_stops_serving_without_its_peers`.

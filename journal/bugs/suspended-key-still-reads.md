@@ -7,3 +7,5 @@
 **Cause.** A session checks only that the key is current.
 
 **Open.** A node [cannot tell](../remaining-leaks.md) the stolen key from its replacement during a suspension.
+
+**Expected failure.** `session_ends_with_the_suspension_of_its_participant`.

@@ -13,3 +13,5 @@ without that exception, `saltmarsh status` could not read the last validator of 
 **Costs.** Such a participant needs a `url` to reach a validator while fewer than f + 1 answer.
 
 **Tests.** `participant_sends_no_token_while_too_few_validators_can_reveal_a_move` failed before.
+
+**Expected failure.** `options_without_a_participant_send_no_token_while_no_validator_can_reveal_a_move`.

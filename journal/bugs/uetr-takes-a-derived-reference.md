@@ -7,3 +7,5 @@
 **Fix.** A message refuses their marker. A CSV file refuses a registration's reference, but still accepts a row's, because users copy those from results.
 
 **Tests.** `refuses_a_uetr_that_a_run_can_derive`, `refuses_the_reference_of_a_registration`.
+
+**Expected failure.** `pays_a_rejected_row_although_an_unrelated_file_has_its_derived_reference`.

@@ -618,3 +618,20 @@ fn client_without_a_connection_budget_recovers_from_a_long_outage() {
     fixture.advance_time(BATCH_TTL_MS / 2);
     fixture.drain_batches();
 }
+
+/// The faulty validators are those that the client tries first, as if its region were faulty.
+#[test]
+#[should_panic(expected = "a batch takes")]
+fn client_that_spends_its_budget_on_faulty_validators_recovers_within_10_s() {
+    let [mut probe, mut fixture] = [0, 0].map(Fixture::start);
+    let validators = (0..VALIDATOR_COUNT).map(ValidatorId);
+    probe.faults = validators.map(|id| (id, Fault::Drop)).collect();
+    probe.submit_batches(100, 100);
+    let faulty_ids = probe.contacted_validators.iter();
+    fixture.faults = faulty_ids.map(|&id| (id, Fault::Drop)).collect();
+    assert!(fixture.faults.len() <= 50, "{}", fixture.faults.len());
+    fixture.submit_batches(100, 100);
+    fixture.advance_time(30_000);
+    let latency_ms = fixture.drain_batches();
+    assert!(latency_ms <= 10_000, "a batch takes {latency_ms} ms");
+}

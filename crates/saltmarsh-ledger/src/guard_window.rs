@@ -304,3 +304,33 @@ impl GuardWindow {
         Ok(window)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::ProtocolVersion;
+
+    use super::*;
+
+    fn read_resident_bytes() -> u64 {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let value = status.split("VmRSS:").nth(1).unwrap();
+        let size_kib: u64 = value.split_whitespace().next().unwrap().parse().unwrap();
+        size_kib << 10
+    }
+
+    #[test]
+    #[should_panic(expected = "bytes per entry")]
+    fn window_of_blocks_with_one_entry_takes_under_400_bytes_per_entry() {
+        const BLOCK_COUNT: u64 = 100_000;
+        let reference = format!("{:032}", 1).parse().unwrap();
+        let (mut window, initial_bytes) = (GuardWindow::default(), read_resident_bytes());
+        for height in (1..=BLOCK_COUNT).map(Height) {
+            let mut segment = Segment::default();
+            segment.append_reference(reference);
+            let segments = BlockSegments::from([(ParticipantId(0), segment)]);
+            window.append_block(height, segments, ProtocolVersion::LATEST.rules());
+        }
+        let entry_bytes = read_resident_bytes().saturating_sub(initial_bytes) / BLOCK_COUNT;
+        assert!(entry_bytes < 400, "{entry_bytes} bytes per entry");
+    }
+}

@@ -216,3 +216,38 @@ async fn feed_waits_while_too_few_validators_answer_for_the_restart_records() {
     fixture.network.set_behavior(1..4, Behavior::Honest);
     assert_eq!(feed.next_entry().await.unwrap().cursor, receipt.cursor);
 }
+
+/// Asserts that no new client of only validator 0 gets a proof of `batch`.
+async fn assert_unproven(fixture: &Fixture, batch: &Batch) {
+    let claims = [api::ClaimRequest::for_batch(batch.key())];
+    // On a busy machine, one attempt can fail for a timeout.
+    for _ in 0..5 {
+        let client = connect_client(fixture, |options| options.endpoints.truncate(1));
+        let result = client.get_proof(&claims).await;
+        assert!(result.is_err(), "an unconfirmed chain proves a batch");
+    }
+}
+
+/// A faulty validator can replay a reversed chain in this way.
+#[tokio::test]
+#[should_panic(expected = "an unconfirmed chain proves a batch")]
+async fn one_validator_proves_nothing_with_old_blocks_whose_height_advances() {
+    let fixture = start_with_short_skew().await;
+    let (batch, _) = fixture.settle_amounts(&[1]).await;
+    (fixture.network.ledger).set_time(generate_batch_id().timestamp_ms());
+    wait_until_old().await;
+    assert_unproven(&fixture, &batch).await;
+}
+
+/// A reversed chain looks like this if its block time was ahead, or if the client's clock is behind.
+#[tokio::test]
+#[should_panic(expected = "an unconfirmed chain proves a batch")]
+async fn one_validator_proves_nothing_with_a_stopped_chain_that_is_ahead_of_the_clock() {
+    let fixture = start_with_short_skew().await;
+    let (batch, _) = fixture.settle_amounts(&[1]).await;
+    let ledger = &fixture.network.ledger;
+    ledger.set_time(generate_batch_id().timestamp_ms() + 3_600_000);
+    ledger.set_stalled(true);
+    wait_until_old().await;
+    assert_unproven(&fixture, &batch).await;
+}

@@ -236,6 +236,22 @@ async fn retired_key_at_a_previous_address_gets_no_token() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the previous address has the token")]
+async fn options_without_a_participant_send_no_token_while_no_validator_can_reveal_a_move() {
+    let fixture = start_network().await;
+    publish_address(&fixture, CURRENT_INDEX, 1);
+    fixture.settle_amounts(&[1]).await;
+    (fixture.network).set_behavior([PREVIOUS_INDEX], Behavior::SignGenesisAddress);
+    fixture.network.set_behavior([0, 2, 3], Behavior::Reset);
+    let client = create_client(&fixture, 4, 60).pin_validator(MOVED);
+    let _ = client.get_account(PAYEE).await;
+    assert!(
+        !has_received_token(&fixture, PREVIOUS_INDEX),
+        "the previous address has the token"
+    );
+}
+
 /// Only an operator must be able to read the last running validator without a `url`.
 #[tokio::test]
 async fn participant_sends_no_token_while_too_few_validators_can_reveal_a_move() {

@@ -409,3 +409,13 @@ fn finalization_that_a_restart_without_a_record_reversed_stops_no_signer() {
         assert_finalization_is_refused(cluster, reversed.to_bytes());
     }
 }
+
+#[test]
+#[should_panic(expected = "the survivor stops for a fork")]
+fn survivor_rejoins_after_a_restart_without_a_record() {
+    let mut cluster = build_cluster_without_record();
+    cluster.finalize_blocks(50);
+    cluster.start_node(SUBJECT);
+    cluster.wait_until(|cluster| cluster.fork.is_some() || cluster.has_subject_rejoined());
+    assert!(cluster.fork.is_none(), "the survivor stops for a fork");
+}

@@ -150,3 +150,19 @@ fn longest_pause_ends_two_timeouts_after_the_term_of_its_reporter() {
     network.run_for(10);
     assert_eq!(network.count_copies(&batch, 1), 1);
 }
+
+#[test]
+#[should_panic(expected = "batches are pending")]
+fn false_reports_of_duplicates_cause_no_backlog_during_the_term_of_their_reporter() {
+    let mut network = start_loaded_network();
+    for _ in 0..20 {
+        network.deliver_message(0, INGRESS, &RelayMessage::Duplicates(ParticipantId(0)));
+        submit_singles(&mut network, BATCHES_PER_BLOCK);
+        network.propose_honestly(100);
+        let batch_count = count_pending_batches(&network);
+        assert!(
+            batch_count <= 2 * BATCHES_PER_BLOCK,
+            "{batch_count} batches are pending"
+        );
+    }
+}

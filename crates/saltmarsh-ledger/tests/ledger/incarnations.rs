@@ -212,3 +212,31 @@ fn change_with_an_incarnation_has_one_encoding() {
         assert!(error.to_string().contains("must be omitted"), "{error}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a cancelled issuance gets votes")]
+fn cancelled_approval_gets_no_votes_under_version_5() {
+    let (mut fixture, keys) = start_ledger(&build_version_5_config());
+    let history = restart_chain(&mut fixture, &RestartHistory::default());
+    let [issuance, ..] = build_batches(&fixture, &keys, Incarnation::FIRST);
+    let verdict = validate_proposal(&mut fixture, &history, &issuance);
+    assert!(verdict.is_err(), "a cancelled issuance gets votes");
+}
+
+/// The first leader after the restart repeats the timestamp of the restart block.
+#[test]
+#[should_panic(expected = "a batch from before the restart gets votes")]
+fn earlier_batch_gets_no_votes_after_a_restart_block_that_ends_an_epoch() {
+    let (mut fixture, empty) = (Fixture::default(), RestartHistory::default());
+    let batch = fixture.sign_transfers(0, &[(0, 10, 1)]);
+    let signers = fixture.ledger.get_validator_set().clone();
+    fixture.finalize_batches(&[fixture.build_governance_batch(0)]);
+    let header = fixture.ledger.get_finalized_header();
+    assert!(header.is_epoch_boundary());
+    let history = certify_restart(&empty, build_restart_record(&empty, header), &signers);
+    let verdict = validate_proposal(&mut fixture, &history, &batch);
+    assert!(
+        verdict.is_err(),
+        "a batch from before the restart gets votes"
+    );
+}

@@ -226,6 +226,23 @@ fn paced_lane_writes_small_pieces_to_all_peers_at_one_rate() {
     assert!(network.get_lane(0, SYNC).get_queued_bytes(PeerId(1)) > 0);
 }
 
+/// A source keeps the queue of a follower filled for as long as that follower is behind.
+#[test]
+#[should_panic(expected = "peer 2 starves")]
+fn paced_lane_serves_a_peer_while_the_queue_of_another_stays_filled() {
+    let mut network = Network::new(3)
+        .configure(|config| config.sync.send_bytes_per_second = Some(1_000_000))
+        .start_mesh();
+    (1..3).for_each(|peer| network.assert_delivery(peer, 0, SYNC, b"request"));
+    network.get_lane(1, SYNC).grant_bytes(PeerId(0), 1 << 20);
+    for peer in [1; 40].into_iter().chain([2]) {
+        assert!(network.get_lane(0, SYNC).send(PeerId(peer), &[1; 20_000]));
+    }
+    network.wait_until(|network| network.get_lane(0, SYNC).get_queued_bytes(PeerId(1)) < 600_000);
+    let queued_bytes = network.get_lane(0, SYNC).get_queued_bytes(PeerId(2));
+    assert_eq!(queued_bytes, 0, "peer 2 starves");
+}
+
 #[test]
 fn incomplete_messages_of_all_peers_are_bounded_together() {
     let mut network =

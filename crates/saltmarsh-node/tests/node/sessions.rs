@@ -109,6 +109,29 @@ async fn incomplete_and_invalid_requests_of_strangers_prevent_no_session() {
     pay_and_read(&build_bank(&cluster, sdk::ClientOptions::default())).await;
 }
 
+async fn settle_authority_operation(cluster: &TestCluster, operation: Operation) {
+    let key = BatchKey {
+        id: generate_batch_id(),
+        participant: ParticipantId::AUTHORITY,
+    };
+    let (network, content) = (&cluster.network, BatchContent::Operation(operation.into()));
+    let network_id = network.genesis.network_id();
+    let batch = Batch::sign(network_id, key, &content, &network.authority_key).unwrap();
+    let execution = cluster.get_endpoint(0).finalize_batch(&batch).await;
+    assert!(execution.outcomes[0].is_settled());
+}
+
+#[tokio::test]
+#[should_panic(expected = "a suspended key reads a balance")]
+async fn session_ends_with_the_suspension_of_its_participant() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let (participant, token) = (ParticipantId(0), open_session(&cluster, 0).await);
+    settle_authority_operation(&cluster, Operation::SuspendParticipant { participant }).await;
+    let request = build_anonymous(&cluster).build_get(paths::ACCOUNT, &[&AccountId(0)]);
+    let response = request.bearer_auth(token).send().await.unwrap();
+    assert_ne!(response.status(), 200, "a suspended key reads a balance");
+}
+
 #[tokio::test]
 async fn session_ends_with_a_rotation_to_another_key_and_back() {
     let cluster = TestCluster::start(1, |_| {}).await;
@@ -117,19 +140,12 @@ async fn session_ends_with_a_rotation_to_another_key_and_back() {
     let keys = [1, 0].map(|index| network.participant_keys[index].public_key());
     // Both rotations become final within one or two blocks.
     for public_key in keys {
-        let key = BatchKey {
-            id: generate_batch_id(),
-            participant: ParticipantId::AUTHORITY,
-        };
-        let content = BatchContent::Operation(Box::new(Operation::RotateParticipantKey {
+        let operation = Operation::RotateParticipantKey {
             participant: ParticipantId(0),
             public_key: public_key.clone(),
             possession_proof: None,
-        }));
-        let network_id = network.genesis.network_id();
-        let batch = Batch::sign(network_id, key, &content, &network.authority_key).unwrap();
-        let execution = cluster.get_endpoint(0).finalize_batch(&batch).await;
-        assert!(execution.outcomes[0].is_settled());
+        };
+        settle_authority_operation(&cluster, operation).await;
     }
     let read_supply = |token: &str| endpoint.build_get(paths::SUPPLY, &[]).bearer_auth(token);
     expect_error(read_supply(&token), ErrorCode::SessionExpired).await;

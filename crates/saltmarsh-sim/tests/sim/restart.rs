@@ -512,6 +512,19 @@ fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
 }
 
 #[test]
+#[should_panic(expected = "the later restart has a lower view")]
+fn later_restart_has_a_higher_view_although_most_clocks_are_behind() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(TIMEOUT);
+    let backup = cluster.copy_disk(0);
+    assert!(
+        plan_restart_view(&cluster, &backup, [3_600_000; 4])
+            < plan_restart_view(&cluster, &backup, [3_601_000, 0, 0, 0]),
+        "the later restart has a lower view"
+    );
+}
+
+#[test]
 fn wrong_clock_does_not_change_the_restart_view_although_the_other_reports_are_outdated() {
     let network = StoppedNetwork::with_transfer();
     network.announce_processes(&[3], &[], 2);
@@ -740,6 +753,15 @@ fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
     );
 }
 
+#[test]
+#[should_panic(expected = "the survivor serves the reversed chain")]
+fn validator_that_ran_through_a_restart_stops_serving_without_its_peers() {
+    let (mut cluster, _) = start_validator_below_the_restart_block();
+    cluster.run_for(10 * TIMEOUT);
+    let height = cluster.get_served_height(5);
+    assert_eq!(height, None, "the survivor serves the reversed chain");
+}
+
 /// Replaces validators 0 and 1 with 4 and 5, and restarts 0 to 2 from before that. No node runs.
 fn reverse_replacement() -> Cluster {
     let mut cluster = Cluster::start_default(4);
@@ -775,6 +797,25 @@ fn reversed_members_stop_although_they_reach_each_other_before_the_signers() {
     });
     let error = cluster.get_exit_error(3).unwrap().to_string();
     assert!(error.contains("state a restart"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "the reversed members serve their chain")]
+fn reversed_members_serve_nothing_while_they_reach_no_signer() {
+    let mut cluster = reverse_replacement();
+    for node in 3..6 {
+        // The checker would otherwise fail first.
+        cluster.mark_byzantine(node);
+        cluster.start_node(node);
+    }
+    let has_served = cluster.run_until(TIMEOUT, |cluster| {
+        (3..6).any(|node| {
+            cluster
+                .get_services(node)
+                .is_some_and(|services| services.is_serving())
+        })
+    });
+    assert!(!has_served, "the reversed members serve their chain");
 }
 
 /// Validator 2 has used the keys of the removed validators, or they have used its retired key.

@@ -52,6 +52,21 @@ fn get_block_time_ms(cluster: &Cluster) -> u64 {
     chain.get_block(chain.get_height()).header.timestamp_ms
 }
 
+#[test]
+#[should_panic(expected = "block time lags by")]
+fn leader_is_replaced_before_its_block_time_is_too_old_for_followers() {
+    const STALL_TIMEOUT_MS: u64 = 5_000;
+    let (mut cluster, leader) = start_cluster_with_slow_leader();
+    falsify_clock(&mut cluster, (leader + 1) % 4, leader, 600);
+    let parameters = cluster.test_network().genesis.parameters();
+    let max_lag_ms = STALL_TIMEOUT_MS + parameters.max_clock_skew_ms;
+    for _ in 0..60 {
+        cluster.run_for(Duration::from_secs(1));
+        let lag_ms = (cluster.get_true_unix_ms()).saturating_sub(get_block_time_ms(&cluster));
+        assert!(lag_ms <= max_lag_ms, "block time lags by {lag_ms} ms");
+    }
+}
+
 /// Like [`settle_transfer`], with the latest ID that is valid at the block time, as the SDK selects it.
 #[track_caller]
 fn settle_transfer_of_block_time(cluster: &mut Cluster, node: NodeIndex) {

@@ -233,8 +233,9 @@ fn restart_from_a_backup_alone_requires_accepting_data_loss() {
     network.assert_transfer_count(1);
 }
 
-#[test]
-fn restart_reports_the_archived_blocks_that_it_reverses() {
+/// Returns a stopped network whose archive ends near the returned height, above the backup `old`
+/// and the copy `disk-snapshot`.
+fn archive_blocks_above_backup() -> (Network, u64) {
     let mut network = Network::generate(1, |spec| {
         spec.parameters.block_interval_ms = 2;
         // An idle chain has ten blocks per term.
@@ -266,6 +267,27 @@ fn restart_reports_the_archived_blocks_that_it_reverses() {
         network.get_gauge(0, "archive_pending_blocks") + end_height <= height + 512
     });
     network.cluster.stop_all();
+    (network, end_height)
+}
+
+#[test]
+#[should_panic(expected = "the restart reverses archived blocks")]
+fn restart_from_a_backup_keeps_the_later_blocks_of_the_archive() {
+    let (network, end_height) = archive_blocks_above_backup();
+    network.restore_backup(0, "old");
+    network.plan_restart(&[0]);
+    let output = network.run_validator_command(0, "recover plan 0.report");
+    let restart_height: u64 = parse_field(&output, "Restart height").parse().unwrap();
+    assert!(
+        restart_height > end_height - 128,
+        "the restart reverses archived blocks from height {restart_height} on"
+    );
+}
+
+#[test]
+fn restart_reports_the_archived_blocks_that_it_reverses() {
+    let (mut network, end_height) = archive_blocks_above_backup();
+    let archive = (network.generated.layout.get_validator_directory(0)).join("archive");
     let run_plan = |network: &Network| {
         let sign_arguments = network.plan_restart(&[0]);
         let output = network.run_validator_command(0, "recover plan 0.report");

@@ -176,6 +176,30 @@ async fn proof_of_a_hold_awaits_its_result() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the proof has other receipts")]
+async fn proof_of_an_expired_hold_has_no_other_receipt() {
+    let network = start_version_5_network(1, 60_000);
+    let bank = load_participant(&network, 0);
+    // On a slow machine, the deadline can pass before the hold executes.
+    let mut timeout_ms = 1000;
+    let held = loop {
+        let id = generate_id(&bank).await;
+        timeout_ms *= 2;
+        let hold = build_hold(0, 250, 1, id.timestamp_ms() + timeout_ms);
+        let content = BatchContent::Transfers(vec![hold, build_transfer(0, 700, 2)]);
+        let execution = execute_content(&bank, id, content).await;
+        if execution.outcomes == [Held, Settled] {
+            break execution;
+        }
+    };
+    let cursor = get_cursor(&held, 0);
+    download_proof(&network, &format!("hold {cursor}"));
+    let report = run_verifier(&network, &format!("--expect-expired-hold {cursor}"), 0);
+    let receipts = report["receipts"].as_array().unwrap();
+    assert_eq!(receipts.len(), 1, "the proof has other receipts");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn expiry_is_proven_only_for_a_hold_without_a_closing_resolution() {
     let network = start_version_5_network(1, 60_000);
     let [bank_a, bank_b] = [0, 1].map(|index| load_participant(&network, index));

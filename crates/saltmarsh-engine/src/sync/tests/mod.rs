@@ -1,6 +1,7 @@
 //! Catch-up of one of 151 validators, on a chain of 18 MB/s (`journal/catch-up-at-scale.md`).
 
 mod network;
+mod subscription;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ const OUTAGE: Scenario = Scenario {
     is_chain_growing: true,
     server_count: 100,
     link_bytes_per_second: 80e6,
+    flush_duration: Duration::from_millis(30),
     seed: 0,
 };
 /// Consensus receives the shards of new blocks while its finalized block is less than 3 s old.
@@ -71,4 +73,19 @@ fn tip_gets_finalizations_although_each_target_is_renewed_before_it_is_reached()
     );
     let duration = network.wait_until(timeout, |network| network.get_certified_height() >= height);
     assert!(duration < timeout && network.count_missing_blocks() > MAX_LAG_BLOCKS);
+}
+
+/// Consensus overlaps the syncs of such a disk, and keeps up.
+#[test]
+#[should_panic(expected = "blocks are missing")]
+fn validator_regains_5_s_although_the_syncs_of_a_flush_take_500_ms() {
+    let mut network = Network::new(Scenario {
+        chain_height: OUTAGE.requester_height + 50,
+        flush_duration: Duration::from_millis(500),
+        ..OUTAGE
+    });
+    let has_rejoined = |network: &Network| network.count_missing_blocks() <= MAX_LAG_BLOCKS;
+    network.wait_until(Duration::from_secs(30), has_rejoined);
+    let missing_count = network.count_missing_blocks();
+    assert!(has_rejoined(&network), "{missing_count} blocks are missing");
 }

@@ -31,10 +31,9 @@ const ROUND_TRIPS_MS: [u64; 5] = [10, 80, 80, 140, 140];
 const WINDOW_BYTES: std::ops::Range<f64> = 64e3..2.8e6;
 /// Every tenth server sends no faster than this.
 const SLOW_SERVER_BYTES_PER_SECOND: f64 = 0.5e6;
-const FLUSH_DURATION: Duration = Duration::from_millis(30);
 const IMPORT_BYTES_PER_SECOND: f64 = 150e6;
 
-static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
+pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
     TestNetwork::new(&TestConfig {
         validator_count: VALIDATOR_COUNT,
         parameters: Parameters {
@@ -45,7 +44,7 @@ static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
     })
 });
 
-static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
+pub static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
     let mut chain = open_chain();
     let sign_batch = |timestamp_ms, transfer_count| {
         let transfers = vec![build_transfer(1, 15, u64::MAX); transfer_count];
@@ -71,12 +70,12 @@ static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
     }))
 });
 
-fn get_now(monotonic: Duration) -> Now {
+pub fn get_now(monotonic: Duration) -> Now {
     let unix_ms = NETWORK.genesis.fields().timestamp_ms + monotonic.as_millis() as u64;
     Now { monotonic, unix_ms }
 }
 
-fn build_config() -> EngineConfig {
+pub fn build_config() -> EngineConfig {
     let genesis = Arc::new(NETWORK.genesis.clone());
     let mut config = EngineConfig::new(genesis, REQUESTER, Digest::ZERO, Arc::new(|_| None));
     config.sync.max_range_bytes /= SCALE as u32;
@@ -90,7 +89,7 @@ fn build_config() -> EngineConfig {
     config
 }
 
-fn open_chain() -> Chain {
+pub fn open_chain() -> Chain {
     let disk: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
     Chain::open(&build_config().to_chain_config(), &disk).unwrap()
 }
@@ -121,6 +120,7 @@ pub struct Scenario {
     pub is_chain_growing: bool,
     pub server_count: u32,
     pub link_bytes_per_second: f64,
+    pub flush_duration: Duration,
     pub seed: u64,
 }
 
@@ -293,7 +293,8 @@ impl Network {
             let size_bytes = (import.count_blocks() as u64 * BLOCK_BYTES) as f64;
             let started_at = self.imports.back().map_or(now, |previous| previous.0);
             let duration = Duration::from_secs_f64(size_bytes / IMPORT_BYTES_PER_SECOND);
-            (self.imports).push_back((started_at + FLUSH_DURATION + duration, import));
+            (self.imports)
+                .push_back((started_at + self.scenario.flush_duration + duration, import));
         }
         for (id, message) in output.messages {
             let peer = self.peers.get_mut(&id).unwrap();

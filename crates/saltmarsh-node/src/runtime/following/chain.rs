@@ -141,28 +141,37 @@ fn handle_event(
 mod tests {
     use super::*;
 
+    /// Whether a block at height 10 passes the start, at time 100,000, of a follower with two sources.
+    fn is_passed(claims: &[u64], uptime_ms: u64, timestamp_ms: u64) -> bool {
+        let claims = (0..)
+            .map(ValidatorId)
+            .zip(claims.iter().copied().map(Height));
+        let start = Start {
+            started_at: Duration::ZERO,
+            source_count: 2,
+            first_claims: claims.collect(),
+        };
+        let header = Header {
+            height: Height(10),
+            timestamp_ms,
+            ..Header::default()
+        };
+        let now = Now {
+            monotonic: Duration::from_millis(uptime_ms),
+            unix_ms: 100_000 + uptime_ms,
+        };
+        start.is_passed_by(&header, now, 5000)
+    }
+
+    #[test]
+    #[should_panic(expected = "the follower serves below a source")]
+    fn block_time_that_is_ahead_by_over_the_skew_does_not_prove_a_height_below_a_source() {
+        let is_serving = is_passed(&[9, 20], 1000, 170_000);
+        assert!(!is_serving, "the follower serves below a source");
+    }
+
     #[test]
     fn block_time_that_is_ahead_does_not_prove_a_height_below_a_source() {
-        let is_passed = |claims: &[u64], uptime_ms, timestamp_ms| {
-            let claims = (0..)
-                .map(ValidatorId)
-                .zip(claims.iter().copied().map(Height));
-            let start = Start {
-                started_at: Duration::ZERO,
-                source_count: 2,
-                first_claims: claims.collect(),
-            };
-            let header = Header {
-                height: Height(10),
-                timestamp_ms,
-                ..Header::default()
-            };
-            let now = Now {
-                monotonic: Duration::from_millis(uptime_ms),
-                unix_ms: 100_000 + uptime_ms,
-            };
-            start.is_passed_by(&header, now, 5000)
-        };
         assert!(is_passed(&[9, 10], 1000, 100_000));
         assert!(!is_passed(&[9, 10], 1000, 99_999));
         for claims in [&[9][..], &[9, 20]] {

@@ -101,3 +101,35 @@ pub(super) fn run_forwarding_loop(node: &NodeState, mut lane: Lane) -> Result<()
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::ParticipantId;
+    use saltmarsh_types::testing::{TestConfig, TestNetwork, build_batch_id, build_transfer};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the batch waits for another participant")]
+    fn backlog_of_one_participant_delays_no_batch_of_another() {
+        let network = TestNetwork::new(&TestConfig::default());
+        let sign_batch = |participant, sequence| {
+            let transfers = vec![build_transfer(0, 1, u64::MAX); 1000];
+            network.sign_transfers(participant, build_batch_id(0, sequence), transfers)
+        };
+        let (mut schedule, started_at) = (Schedule::default(), Instant::now());
+        for sequence in 0..100 {
+            schedule.insert_batch(started_at, sign_batch(ParticipantId(0), sequence), 0);
+        }
+        let (batch, now) = (
+            sign_batch(ParticipantId(1), 100),
+            started_at + IDLE_INTERVAL,
+        );
+        let encoding = Bytes::from(batch.to_bytes());
+        schedule.insert_batch(now, batch, 0);
+        assert!(
+            schedule.take_messages(now, 1)[0].contains(&encoding),
+            "the batch waits for another participant"
+        );
+    }
+}

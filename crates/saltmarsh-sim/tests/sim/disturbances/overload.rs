@@ -181,6 +181,18 @@ fn leader_change_at_the_peak_causes_no_backlog_although_the_quorum_needs_slow_vo
     assert_eq!(report.load.sdk.unwrap().refusal_count, 0);
 }
 
+/// The 26 votes of each block cost the slow voters 156 ms.
+#[test]
+#[should_panic(expected = "honest terms failed")]
+fn quorum_that_cannot_process_ten_blocks_per_second_replaces_no_honest_leader() {
+    let report = run_scenario(&format!(
+        "{PEAK_ARGUMENTS} --transfers-per-s 2000 --duration-s 8 \
+        --disturbed-voters 6 --consensus-message-us 6000"
+    ));
+    let failure_count = report.count_failed_honest_terms();
+    assert_eq!(failure_count, 0, "honest terms failed: {report}");
+}
+
 #[test]
 fn twofold_overload_refuses_sdk_clients_on_arrival_and_keeps_the_goodput() {
     check_twofold_overload(0);

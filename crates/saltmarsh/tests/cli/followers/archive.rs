@@ -44,6 +44,17 @@ fn list_identity_objects(location: &Path) -> Vec<String> {
 
 #[test]
 fn follower_with_a_replaced_disk_takes_no_empty_mount_point_for_its_archive() {
+    check_empty_mount_point(true);
+}
+
+#[test]
+#[should_panic(expected = "the follower writes to the mount point")]
+fn follower_whose_disk_was_replaced_under_release_0_5_0_takes_no_empty_mount_point() {
+    check_empty_mount_point(false);
+}
+
+/// Release 0.5.0 wrote no marker to the key directory.
+fn check_empty_mount_point(has_marker: bool) {
     let mut testbed = Testbed::generate(1, |_| {});
     testbed.add_follower(&[0]);
     let [location, volume] = ["archive", "volume"].map(|name| testbed.network.get_path(name));
@@ -59,14 +70,20 @@ fn follower_with_a_replaced_disk_takes_no_empty_mount_point_for_its_archive() {
     testbed.network.start_validators();
     testbed.start_follower(0);
     wait_until(|| !list_identity_objects(&location).is_empty());
+    let marker_path = config.key_directory.join("archive-used");
+    wait_until(|| marker_path.exists());
     testbed.followers.stop_all();
 
+    if !has_marker {
+        fs::remove_file(marker_path).unwrap();
+    }
     fs::remove_dir_all(&config.data_directory).unwrap();
     fs::rename(&location, &volume).unwrap();
     fs::create_dir(&location).unwrap();
     testbed.start_follower(0);
     wait_until(|| {
-        assert_eq!(list_identity_objects(&location), [""; 0]);
+        let is_empty = list_identity_objects(&location).is_empty();
+        assert!(is_empty, "the follower writes to the mount point");
         let log = fs::read_to_string(layout.get_log_file(0)).unwrap();
         log.contains("the location is not the archive")
     });

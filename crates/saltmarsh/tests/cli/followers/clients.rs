@@ -191,3 +191,23 @@ fn outbox_pays_and_holds_through_one_untrusted_follower() {
         &[height.as_u64().unwrap(), paid["height"].as_u64().unwrap()],
     );
 }
+
+#[test]
+#[should_panic(expected = "the follower is ready")]
+fn follower_is_not_ready_while_its_only_source_refuses_batches() {
+    let mut testbed = Testbed::generate(1, |_| {});
+    testbed.add_follower(&[0]);
+    let path = testbed.network.generated.layout.get_node_config_file(0);
+    let mut config = saltmarsh_node::NodeConfig::load(&path).unwrap();
+    config.storage.min_free_bytes = 1 << 50;
+    config.save(&path).unwrap();
+    testbed.network.cluster.start_all().unwrap();
+    testbed.followers.start_all().unwrap();
+    wait_until(|| {
+        let response = testbed.send_request(0, "/health/ready");
+        response.is_some_and(|(status, body)| {
+            assert_ne!(status, 200, "the follower is ready");
+            body.contains("low_disk_space")
+        })
+    });
+}

@@ -349,10 +349,8 @@ async fn removes_a_pruned_payment_below_a_restart_while_block_time_is_constant()
     assert_eq!(outbox.has_recorded_payment(reference).await, Ok(false));
 }
 
-/// The chain still has the import, but neither its header nor the count of the log shows that.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
-async fn does_not_repeat_a_pruned_import_after_a_reversal_while_block_time_is_constant() {
+/// Returns an import of `host`, which is below a reversed payment.
+async fn reverse_payment_above_import() -> (Network, PaymentReceipt) {
     let mut network = Network::generate(1, |_| {});
     start_with_constant_block_time(&mut network);
     let imported = pay_without_reference(&network, 0).await;
@@ -365,10 +363,39 @@ async fn does_not_repeat_a_pruned_import_after_a_reversal_while_block_time_is_co
     let reversed_height = client.get_finalized_height().await.unwrap();
     copy_directory(&mut network, "backup", DATA_DIRECTORY);
     wait_for_height(&network, reversed_height);
+    (network, imported)
+}
+
+/// The chain still has the import, but neither its header nor the count of the log shows that.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn does_not_repeat_a_pruned_import_after_a_reversal_while_block_time_is_constant() {
+    let (network, imported) = reverse_payment_above_import().await;
     let outbox = open_with_pruned_history(&network, "host").await;
     let gap_end = imported.height();
     let result = outbox.send_payment(imported.payment).await;
     assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+#[should_panic(expected = "the import is paid again")]
+async fn does_not_repeat_a_pruned_import_after_a_reversal_although_the_gap_is_accepted() {
+    let (network, imported) = reverse_payment_above_import().await;
+    let outbox = open_with_pruned_history(&network, "host").await;
+    let _ = outbox.send_payment(imported.payment).await;
+    drop(outbox);
+    let participant = Participant::from_config_file(network.get_path("proxy.toml")).unwrap();
+    let options = OutboxOptions {
+        accepted_pruned_height: Some(imported.height()),
+        ..build_options(network.get_path("host"))
+    };
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let result = outbox.send_payment(imported.payment).await;
+    assert!(
+        !result.is_ok_and(|receipt| !receipt.is_repeated),
+        "the import is paid again"
+    );
 }
 
 /// No comparison finds a reversed block, because the only anchor is that of the import.

@@ -223,3 +223,16 @@ async fn refuses_the_reference_of_a_placeholder_text() {
         assert_eq!(result, Err(OutboxError::NilReference));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "NULL is a reference")]
+async fn refuses_the_marker_of_a_missing_value_as_a_reference() {
+    let network = start_network(1, ProtocolVersion::LATEST);
+    let payment = Payment {
+        reference: parse_reference("NULL"),
+        ..build_payment(0)
+    };
+    let outbox = open_outbox(&network, "host").await;
+    let result = outbox.send_payment(payment).await;
+    assert!(result.is_err(), "NULL is a reference");
+}

@@ -1,5 +1,8 @@
 //! Payments that return with other references, or with none.
 
+use saltmarsh_client::Participant;
+use saltmarsh_types::testing::build_transfer;
+
 use super::testbed::{MONTH_HOURS, Testbed};
 
 #[test]
@@ -66,6 +69,43 @@ fn refuses_a_row_that_a_single_transfer_without_a_reference_has_paid() {
     (testbed.pay_rows("a/1.csv may", "0,700,6,,,")).assert_result(0, "");
     testbed.advance_time(121);
     (testbed.pay_rows("a/1.csv june", "0,700,5,,,")).assert_result(0, "");
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn refuses_a_row_that_a_single_transfer_has_paid_over_32_pages_earlier() {
+    let testbed = Testbed::start();
+    testbed.run_command("transfer --from 0 --to 700 --amount 5");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let bank = Participant::from_config_file(testbed.directory.join("client.toml")).unwrap();
+        // The search begins with the latest 64 blocks.
+        for _ in 0..70 {
+            let transfers = vec![build_transfer(0, 701, 1); 40];
+            assert!(
+                bank.send_transfers(&transfers)
+                    .await
+                    .iter()
+                    .all(Result::is_ok)
+            );
+        }
+    });
+    testbed.proxy.shorten_pages();
+    testbed.pay_rows("a/1.csv may", "0,700,5,,,");
+    // This list has only payments with a reference.
+    testbed.assert_paid(700, &[]);
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn pays_a_rejected_row_although_an_unrelated_file_has_its_derived_reference() {
+    let (testbed, row) = (Testbed::start(), "1,700,1,,,");
+    testbed.drain_account(1);
+    testbed.pay_rows("a/1.csv may", row).assert_result(3, "");
+    let reference = &testbed.read_results("a/1.csv")[0]["reference"];
+    testbed.pay_rows("b/2.csv other", &format!("0,701,2,{reference},,"));
+    testbed.fund_account(1);
+    testbed.pay_rows("a/1.csv may --retry-rejected", row);
+    testbed.assert_paid(700, &[1]);
 }
 
 #[test]

@@ -21,6 +21,7 @@ pub struct HeldBatch {
 #[derive(Default)]
 struct State {
     first_height: Height,
+    has_short_pages: bool,
     /// How many further batches pass before the others are held. `None` holds none.
     passing_count: Option<usize>,
     /// Every batch so far, because a client repeats its request.
@@ -59,7 +60,7 @@ impl Proxy {
     pub async fn start(validator_url: String) -> Self {
         let state = Arc::new(Mutex::new(State::default()));
         let context = (state.clone(), validator_url.clone());
-        let url = start_proxy(move |request| {
+        let url = start_proxy(move |mut request| {
             let (state, url) = context.clone();
             async move {
                 // As with release 0.4.0, each batch then has its own request.
@@ -69,6 +70,11 @@ impl Proxy {
                         .body(Full::default())?);
                 }
                 if request.uri().path() != "/v1/batches" {
+                    if state.lock().has_short_pages {
+                        let limit = format!("limit={}", saltmarsh_api::MAX_PAGE_ENTRIES);
+                        let target = request.uri().to_string().replace(&limit, "limit=1");
+                        *request.uri_mut() = target.parse()?;
+                    }
                     let first_height = state.lock().first_height;
                     return match first_height {
                         Height(0) => forward_request(url, request, false).await,
@@ -92,6 +98,11 @@ impl Proxy {
     /// Answers as if the blocks below `first_height` were pruned.
     pub fn hide_blocks(&self, first_height: Height) {
         self.state.lock().first_height = first_height;
+    }
+
+    /// Requests one entry per page, so that few transfers fill many pages.
+    pub fn shorten_pages(&self) {
+        self.state.lock().has_short_pages = true;
     }
 
     /// Lets `passing_count` new batches pass, and holds the following ones.
