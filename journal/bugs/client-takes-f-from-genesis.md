@@ -24,3 +24,5 @@ them. f + 1 faulty members of an epoch that ended within `max_clock_skew_ms` of 
 validator answers within 2 s.
 
 **Tests.** `new_client_takes_f_from_the_current_epoch`, `few_validators_with_an_old_block_confirm_nothing`.
+
+**Expected failure.** `faulty_members_of_an_epoch_that_has_just_ended_confirm_nothing`.

@@ -6,4 +6,4 @@
 
 **Cause.** The payload store reports that conflict with `expect`.
 
-**Open.** No fix was tried.
+**Open.** No fix was tried. One attempt to cause it, with two finalized branches in a test of the state machine, did not reach that line.

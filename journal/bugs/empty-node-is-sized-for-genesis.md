@@ -7,3 +7,5 @@
 **Cause.** The API's limits are derived once, before catch-up.
 
 **Open.** The [read budget](read-budget-prolongs-a-stall.md) now follows the parameters, but those limits do not. A restart of the node corrects them.
+
+**Expected failure.** `new_follower_derives_its_limits_from_the_current_parameters`.

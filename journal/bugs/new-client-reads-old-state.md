@@ -13,3 +13,5 @@ cannot hide a block that the others have.
 **Limit.** A block that only the acknowledging validator has stored yet can still be missed. `--min-height` excludes that.
 
 **Test.** `new_client_reads_no_old_state_from_one_faulty_and_one_lagging_validator`.
+
+**Expected failure.** `new_client_reads_a_block_that_only_its_acknowledging_validator_has`.

@@ -358,3 +358,37 @@ async fn reports_a_refused_token_as_a_refusal_only_if_no_attempt_can_have_arrive
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the read precedes the acknowledged block")]
+async fn new_client_reads_a_block_that_only_its_acknowledging_validator_has() {
+    let fixture = Fixture::start(4).await;
+    let (_, execution) = fixture.settle_amounts(&[5]).await;
+    fixture.network.set_behavior([0], Behavior::Silent);
+    (fixture.network).set_behavior(1..4, Behavior::HideLaterBlocks);
+    let result = create_client(&fixture).get_account(PAYEE).await;
+    assert!(
+        !result.is_ok_and(|account| account.finalized_height < execution.height),
+        "the read precedes the acknowledged block"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "two of seven validators confirm a false owner")]
+async fn faulty_members_of_an_epoch_that_has_just_ended_confirm_nothing() {
+    // The last block of the old epoch stays recent, even on a slow machine.
+    let parameters = types::Parameters {
+        max_clock_skew_ms: 60_000,
+        batch_ttl_ms: 600_000,
+        ..Default::default()
+    };
+    let fixture = Fixture::start_with_members(&[0; 7], parameters, 4, |_| {}).await;
+    fixture.network.ledger.change_members(&[], 3);
+    (fixture.network).set_behavior(0..2, Behavior::HideLaterBlocks);
+    fixture.network.set_behavior(2..7, Behavior::Silent);
+    let result = fixture.client.get_owner(NEW_ACCOUNT).await;
+    assert!(
+        result.is_err(),
+        "two of seven validators confirm a false owner"
+    );
+}

@@ -162,3 +162,34 @@ fn chained_followers_serve_no_reversed_block_after_a_restart_with_data_loss() {
     let height = testbed.network.settle_transfer();
     testbed.assert_transfers(1, &[kept_height, height]);
 }
+
+/// The two profiles have different limits on a machine with over 3 GiB of memory.
+#[test]
+#[should_panic(expected = "max_memory_bytes is that of genesis")]
+fn new_follower_derives_its_limits_from_the_current_parameters() {
+    let mut testbed = Testbed::generate(1, |_| {});
+    testbed.add_follower(&[0]);
+    testbed.network.start_validators();
+    for arguments in [
+        "export validators",
+        "governance propose --profile high-throughput",
+        "governance approve proposal.json --administration-key administration/0.key",
+        "governance submit proposal.json approval-0.json",
+    ] {
+        testbed.network.run_command(arguments).assert_result(0, "");
+    }
+    let heights = [testbed.network.settle_transfer()];
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        testbed.start_follower(0);
+        testbed.assert_transfers(0, &heights);
+        testbed.followers.stop_all();
+        let log = fs::read_to_string(testbed.followers.layout().get_log_file(0)).unwrap();
+        let (_, value) = log.rsplit_once("max_memory_bytes").unwrap();
+        let mut numbers = value.split(|character: char| !character.is_ascii_digit());
+        numbers.find_map(|text| text.parse::<u64>().ok()).unwrap()
+    });
+    assert_eq!(
+        first_bytes, second_bytes,
+        "max_memory_bytes is that of genesis"
+    );
+}
