@@ -1,0 +1,9 @@
+# A clearing ID bypasses a branch's mapping
+
+**Found by** an independent test of payment files, by a model.
+
+**Symptom.** A message's agent has a BIC, a branch and a clearing ID, and the mapping has the first two. The bank's account is paid instead of the customer's.
+
+**Cause.** The branch is joined only with the agent's first ID.
+
+**Open.** No fix was tried, and it has no test.

@@ -1,0 +1,9 @@
+# The return of a direct debit pays in the wrong direction
+
+**Found by** an independent test of payment files, by a model.
+
+**Symptom.** A pacs.004 message returns a direct debit. It pays in the wrong direction.
+
+**Cause.** `OrgnlMsgNmId` is not read, so `InstgAgt` is always the payer.
+
+**Open.** No fix was tried, and it has no test.

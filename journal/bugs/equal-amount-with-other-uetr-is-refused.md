@@ -1,0 +1,9 @@
+# A message with the amount of an earlier one is refused
+
+**Found by** an independent test of payment files, by a model.
+
+**Symptom.** Two pacs.008 messages with different UETRs pay one amount between the same banks. The second needs `--allow-duplicate` for 120 hours.
+
+**Cause.** The rule for changed references compares only the accounts and amounts of a run.
+
+**Open.** No fix was tried, and it has no test.

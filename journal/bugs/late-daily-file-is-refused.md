@@ -1,0 +1,9 @@
+# A daily file that is paid a day late is refused
+
+**Found by** an independent test of payment files, by a model.
+
+**Symptom.** A daily file with a recurring row is paid a day after its date. The next one is refused as a duplicate.
+
+**Cause.** A dated row matches every payment after its date, even one whose own row had an earlier date.
+
+**Open.** No fix was tried, and it has no test.

@@ -1,0 +1,9 @@
+# A member that joined after genesis disables the confirmation of addresses
+
+**Found by** an independent test of the API and the client, by a model.
+
+**Symptom.** A participant lists 2f + 1 validators, one of which joined after genesis. A previous address with its transport key gets the token while the others are silent.
+
+**Cause.** The rule counts only the validators of the set that the client has verified, which is that of genesis in a new process.
+
+**Open.** No fix was tried, and it has no test.

@@ -1,0 +1,9 @@
+# A misread reference beside valid text is paid again
+
+**Found by** an independent test of payment files, by a model.
+
+**Symptom.** A reference is misread UTF-8, and another field of its row has valid non-ASCII text. The row is paid again.
+
+**Cause.** The check tests the row instead of the field.
+
+**Open.** No fix was tried, and it has no test.

@@ -1,0 +1,9 @@
+# A missing value in a reference part skips the next payment
+
+**Found by** an independent test of payment files, by a model.
+
+**Symptom.** A reference part is `NULL`, or a reference is an unlisted error such as `#Error`. The next such row is skipped as a duplicate.
+
+**Cause.** Parts are checked only for the errors of spreadsheets, and that check needs a final `!` or `?`.
+
+**Open.** No fix was tried, and it has no test.
