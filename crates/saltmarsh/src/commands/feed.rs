@@ -60,8 +60,14 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-pub async fn run_command(arguments: Arguments) -> Result<()> {
+pub async fn run_command(mut arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
+    // A bank's notifications are of its own accounts, and its credentials permit no other feed.
+    if arguments.format.is_some() && arguments.account.is_none() && arguments.participant.is_none()
+    {
+        let signer = arguments.connection.find_signer()?;
+        arguments.participant = signer.filter(|signer| *signer != ParticipantId::AUTHORITY);
+    }
     let mut feed = client.open_feed(FeedOptions {
         cursor: (arguments.after).map_or(arguments.cursor, |after| after.next().into()),
         participant: arguments.participant,
@@ -127,10 +133,9 @@ async fn print_notifications(
     end_height: Option<Height>,
     arguments: &Arguments,
 ) -> Result<()> {
-    let participant = (arguments
-        .participant
-        .or(arguments.connection.find_signer()?))
-    .filter(|participant| *participant != ParticipantId::AUTHORITY && arguments.account.is_none());
+    let participant = (arguments.participant).filter(|participant| {
+        *participant != ParticipantId::AUTHORITY && arguments.account.is_none()
+    });
     let (format, mapping) = (
         AmountFormat::new(client.genesis()),
         arguments.mapping.read_mapping()?,

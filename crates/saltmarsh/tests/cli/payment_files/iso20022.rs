@@ -107,7 +107,14 @@ fn pays_a_message_once_and_reports_it() {
         [("DBIT", "12.50"), ("CRDT", "2.50"), ("DBIT", "990.00")]
     );
 
-    let notifications = network.run_command("feed --format camt.054 --config participants/2.toml");
+    // Without the operator's token, the bank has only a session.
+    let config_path = network.get_path("participants/2.toml");
+    let mut config = saltmarsh_api::files::ClientFile::read(&config_path).unwrap();
+    for endpoint in &mut config.endpoints {
+        endpoint.token_file = None;
+    }
+    config.write(&network.get_path("bank.toml")).unwrap();
+    let notifications = network.run_command("feed --format camt.054 --config bank.toml");
     notifications.assert_result(0, &format!("<UETR>{UETR}</UETR>"));
     assert_eq!(
         list_values(&notifications.stdout, "<CdtDbtInd>"),
