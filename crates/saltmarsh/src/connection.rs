@@ -10,6 +10,8 @@ use saltmarsh_client::keys::Passphrase;
 use saltmarsh_client::{Client, ClientOptions, EndpointOptions, Participant, read_genesis};
 use saltmarsh_types::{Genesis, Height, ParticipantId, Validator, ValidatorId};
 
+use crate::deadline::Deadline;
+
 const DEFAULT_CONFIG_FILES: [&str; 2] = ["client.toml", "devnet/client.toml"];
 
 #[derive(clap::Args)]
@@ -35,7 +37,7 @@ pub struct ConnectionArguments {
         conflicts_with = "validator"
     )]
     min_height: Option<Height>,
-    /// Timeout including retries [default: 15 for reads, 120 for submissions]
+    /// Timeout of each step, including retries. For `hold` and a single payment, also of the whole command [default: 15 per read, 120 per submission]
     #[arg(long, global = true, help_heading = "Connection", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     timeout_s: Option<u32>,
     /// A command with several clients prompts once.
@@ -53,6 +55,14 @@ impl ConnectionArguments {
             true => Ok(self.load_participant(client)?.client().clone()),
             false => Ok(client),
         }
+    }
+
+    /// Call it after the key is loaded, because a prompt for its passphrase must not count.
+    pub fn start_deadline(&self) -> Deadline {
+        Deadline::start(
+            self.timeout_s
+                .map(|timeout_s| Duration::from_secs(timeout_s.into())),
+        )
     }
 
     /// Returns a client that does not load the configured key, for a signer with another one.

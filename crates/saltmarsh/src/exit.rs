@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use saltmarsh_client::SubmitError;
 use saltmarsh_client::outbox::OutboxError;
 
+use crate::deadline::OpenResult;
 use crate::output::{OutputClosed, OutputIncomplete};
 
 /// A transfer or operation is final, but was rejected and changed nothing.
@@ -58,7 +59,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if has_settled {
         return OUTPUT_INCOMPLETE.into();
     }
-    if error.is::<UnknownExecution>() {
+    if error.is::<UnknownExecution>() || error.is::<OpenResult>() {
         return UNRESOLVED.into();
     }
     let cause = match error.downcast_ref() {

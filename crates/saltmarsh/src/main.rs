@@ -9,6 +9,7 @@ mod output_file;
 
 mod commands;
 mod connection;
+mod deadline;
 mod exit;
 mod files;
 mod iso20022;

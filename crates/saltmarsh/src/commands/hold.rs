@@ -71,8 +71,9 @@ pub async fn run_command(
     }: Arguments,
 ) -> Result<ExitCode> {
     let participant = connection.build_participant()?;
+    let deadline = connection.start_deadline();
     let HoldArguments { cursor, proof } = match &action {
-        Action::List => return list_holds(&participant, output).await,
+        Action::List => return deadline.run_step(list_holds(&participant, output)).await?,
         Action::Accept { hold, .. } | Action::Reject { hold, .. } | Action::Wait(hold) => hold,
     };
     if let Some(path) = proof {
@@ -80,7 +81,7 @@ pub async fn run_command(
     }
     let outcome = match &action {
         Action::Accept { message, .. } => {
-            let hold = participant.get_hold(*cursor).await?;
+            let hold = deadline.run_step(participant.get_hold(*cursor)).await??;
             if let Some(message) = message.read_message()? {
                 let digest = message
                     .compute_digest(hold.reference)
@@ -91,13 +92,21 @@ pub async fn run_command(
                     "the hold at {cursor} does not bind the message {path}, so it was not accepted"
                 );
             }
-            explain_error(participant.accept_hold(&hold).await)?
+            explain_error(
+                deadline
+                    .await_result(participant.accept_hold(&hold))
+                    .await?,
+            )?
         }
         Action::Reject { reason, .. } => {
-            let hold = participant.get_hold(*cursor).await?;
-            explain_error(participant.reject_hold(&hold, *reason).await)?
+            let hold = deadline.run_step(participant.get_hold(*cursor)).await??;
+            let rejection = participant.reject_hold(&hold, *reason);
+            explain_error(deadline.await_result(rejection).await?)?
         }
-        _ => match participant.wait_for_hold(*cursor).await {
+        _ => match deadline
+            .await_result(participant.wait_for_hold(*cursor))
+            .await?
+        {
             Err(error @ (ClientError::NoHold(_) | ClientError::StaleCursor(_))) => {
                 return Err(error.into());
             }
@@ -119,7 +128,7 @@ pub async fn run_command(
             None => Ok(()),
         }
     };
-    match write_outputs.await {
+    match deadline.run_step(write_outputs).await.flatten() {
         // The general failure code would suggest that no funds moved.
         Err(error) if is_settled => Err(error.context(OutputIncomplete)),
         result => result.map(|()| {

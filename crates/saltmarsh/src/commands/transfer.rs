@@ -20,6 +20,7 @@ use super::hold::{build_hold_report, describe_hold, write_hold_proof};
 use super::transfer_file::{FileArguments, FileCommand, SharedOptions};
 use super::transfer_options::OptionArguments;
 use crate::connection::ConnectionArguments;
+use crate::deadline::Deadline;
 use crate::exit;
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
@@ -225,16 +226,19 @@ impl PaymentArguments {
             check_proof_output(path)?;
         }
         let participant = self.connection.build_participant()?;
+        let deadline = self.connection.start_deadline();
         if let Some(expected) = payee_institution {
             let confirmation = participant.client().confirm_payee(payee, expected);
-            confirmation.await.map_err(SubmitError::NotSent)?;
+            let confirmation = deadline.run_step(confirmation).await?;
+            confirmation.map_err(SubmitError::NotSent)?;
         }
         let transfer = Transfer {
             reference: self.reference,
             ..Transfer::new(payer, payee, self.amount.context("--amount is required")?)
         };
         let started_at = Instant::now();
-        let (group, message_salt) = options.build_group(participant.client(), transfer).await?;
+        let group = options.build_group(participant.client(), transfer);
+        let (group, message_salt) = deadline.run_step(group).await??;
         let report_results = async |results: Vec<_>, hold_outcome, is_repeated| {
             let result = GroupResult {
                 results,
@@ -242,7 +246,8 @@ impl PaymentArguments {
                 is_repeated,
                 message_salt,
             };
-            self.report_result(&participant, result, started_at).await
+            self.report_result(&participant, result, started_at, deadline)
+                .await
         };
         let payments = group.iter().cloned().map(Payment::from_transfer);
         let Some(payments) = payments.collect::<Option<Vec<_>>>() else {
@@ -250,17 +255,24 @@ impl PaymentArguments {
                 !self.retry_rejected,
                 "--retry-rejected requires --reference; without one, each command is a new transfer"
             );
-            let results = self.submit_group(&participant, group, options).await?;
+            let results = self
+                .submit_group(&participant, group, options, deadline)
+                .await?;
             return report_results(results, None, false).await;
         };
         let references = Vec::from_iter(payments.iter().map(|payment| payment.reference));
         references.iter().copied().try_for_each(check_reference)?;
         let outbox = self.outbox.open_outbox(&participant).await?;
         if let Some(batch_id) = self.batch_id {
-            check_earlier_attempt(&participant, &outbox, batch_id, references[0]).await?;
+            let check = check_earlier_attempt(&participant, &outbox, batch_id, references[0]);
+            deadline.await_result(check).await??;
         }
         let rejections = match self.retry_rejected {
-            true => outbox.find_payments(&references).await?,
+            true => {
+                deadline
+                    .await_result(outbox.find_payments(&references))
+                    .await??
+            }
             false => vec![None; references.len()],
         };
         let requests = payments
@@ -272,14 +284,16 @@ impl PaymentArguments {
                 allow_duplicate: self.allow_duplicate,
             });
         print_diagnostic!("Submitting; to retry safely, repeat this command");
-        let result = match outbox.send_linked_payments(requests).await {
-            Ok(paid) => {
+        let submission = outbox.send_linked_payments(requests);
+        let result = match deadline.await_result(submission).await {
+            Ok(Ok(paid)) => {
                 let results = paid
                     .iter()
                     .map(|found| (found.payment.into(), found.receipt));
                 report_results(results.collect(), paid[0].hold_outcome, paid[0].is_repeated).await
             }
-            Err(error) => Err(error.into()),
+            Ok(Err(error)) => Err(error.into()),
+            Err(error) => Err(error),
         };
         if let Err(error) = outbox.close().await {
             print_diagnostic!("warning: {error}");
@@ -297,6 +311,7 @@ impl PaymentArguments {
             message_salt,
         }: GroupResult,
         started_at: Instant,
+        deadline: Deadline,
     ) -> Result<ExitCode> {
         let ((transfer, receipt), linked) = results.split_first().expect("a group has a transfer");
         let client = participant.client();
@@ -375,7 +390,8 @@ impl PaymentArguments {
             anyhow::Ok(())
         };
         // The general failure code would suggest that no funds moved.
-        let result = write_outputs.await.inspect_err(|error| {
+        let result = deadline.run_step(write_outputs).await;
+        let result = result.flatten().inspect_err(|error| {
             print_diagnostic!(
                 "error: the outcome is {outcome}, but the output is incomplete: {error:#}"
             )
@@ -393,6 +409,7 @@ impl PaymentArguments {
         participant: &Participant,
         group: Vec<Transfer>,
         options: &OptionArguments,
+        deadline: Deadline,
     ) -> Result<Vec<(Transfer, TransferReceipt)>> {
         let client = participant.client();
         let generate_id = async {
@@ -402,10 +419,11 @@ impl PaymentArguments {
         };
         let batch_id = match self.batch_id {
             Some(batch_id) => batch_id,
-            None => generate_id.await.map_err(SubmitError::NotSent)?,
+            None => (deadline.run_step(generate_id).await?).map_err(SubmitError::NotSent)?,
         };
         let content = BatchContent::Transfers(group.clone());
-        let batch = participant.sign_in_background(batch_id, content).await?;
+        let signing = participant.sign_in_background(batch_id, content);
+        let batch = deadline.run_step(signing).await??;
         // Only equal content repeats a batch.
         let deadline_ms = group[0]
             .options
@@ -418,7 +436,7 @@ impl PaymentArguments {
             )
         });
         print_diagnostic!("Submitting; to retry safely, add --batch-id {batch_id}{replacement}");
-        let execution = client.submit_batch(&batch).await?;
+        let execution = deadline.await_result(client.submit_batch(&batch)).await??;
         let receipts =
             (0..group.len()).map(|index| TransferReceipt::new(batch.key(), &execution, index));
         Ok(group.into_iter().zip(receipts).collect())

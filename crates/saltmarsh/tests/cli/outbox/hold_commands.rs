@@ -111,6 +111,22 @@ fn a_hold_expires_is_rejected_and_is_then_accepted() {
 }
 
 #[test]
+fn the_timeout_ends_a_command_whose_hold_is_open() {
+    let network = Network::start(1);
+    let hold =
+        "transfer --from 0 --to 700 --amount 1250 --reference INV-1 --hold --deadline-in-s 55";
+    let output = network.run_command(&format!("{hold} --timeout-s 5"));
+    output.assert_result(4, "--timeout-s");
+    let report = network.get_json(&format!("hold list {PAYEE}"));
+    let cursor = report["holds"][0]["cursor"].as_str().unwrap();
+    let output = network.run_command(&format!("hold wait {cursor} --timeout-s 1"));
+    output.assert_result(4, "--timeout-s");
+    network.get_json(&format!("hold accept {cursor} {PAYEE}"));
+    assert_eq!(network.get_json(hold)["already_paid"], true);
+    assert_eq!(network.get_balance(700), INITIAL_BALANCE + 1250);
+}
+
+#[test]
 fn the_batch_id_of_an_accepted_hold_refuses_another_reference() {
     let network = Network::start(1);
     let pay = |options: &str| format!("transfer --from 0 --to 700 --amount 1250 --json {options}");
