@@ -40,6 +40,8 @@ use crate::{ClientError, Observer, Request, Response, TransportError};
 /// Silence for this long during a health check replaces the connections, which may be open only on
 /// our side.
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A request that is this late at a silent server causes a health check.
+const SILENCE_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 /// How long reads rely on another read's finding that a validator is silent.
 const TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
@@ -80,6 +82,10 @@ pub(crate) struct Endpoint {
     observer: Option<Arc<dyn Observer>>,
     /// By [`Lane`].
     connections: Mutex<[LaneConnections; 2]>,
+    /// Notified when a health check has replaced the silent `connections`.
+    connection_replacement: tokio::sync::Notify,
+    /// Held during the health check of a late request, so that other requests share it.
+    silence_check_lock: tokio::sync::Mutex<()>,
     stream_limit: StreamLimit,
     last_response_at: Mutex<Option<Instant>>,
     last_refusal_at: Mutex<Option<Instant>>,
@@ -136,6 +142,8 @@ impl Endpoint {
             settings,
             observer,
             connections: Mutex::default(),
+            connection_replacement: Default::default(),
+            silence_check_lock: Default::default(),
             stream_limit: StreamLimit::default(),
             last_response_at: Mutex::default(),
             last_refusal_at: Mutex::default(),
@@ -249,7 +257,36 @@ impl Endpoint {
     }
 
     /// Sends `request` and returns its response if the status is 2xx.
+    ///
+    /// If its connection is replaced meanwhile, the new one gets the request too. The first is not
+    /// cancelled, because a slow server looks the same as a lost connection.
     pub async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
+        let (replacement, started_at) = (self.connection_replacement.notified(), Instant::now());
+        let check_silence = async {
+            tokio::time::sleep(request.service_time + SILENCE_CHECK_DELAY).await;
+            let guard = self.silence_check_lock.lock().await;
+            if !self.has_responded_since(started_at + request.service_time) {
+                Box::pin(self.check_health()).await;
+            }
+            drop(guard);
+            std::future::pending().await
+        };
+        let repeat_request = async {
+            tokio::select! {
+                biased;
+                () = replacement => {}
+                () = check_silence => {}
+            }
+            Box::pin(self.exchange_request(request)).await
+        };
+        tokio::select! {
+            biased;
+            result = self.exchange_request(request) => result,
+            result = repeat_request => result,
+        }
+    }
+
+    async fn exchange_request(&self, request: &Request) -> Result<Response, ClientError> {
         loop {
             let earliest_retry_at = Instant::now() + Duration::from_millis(MIN_HEIGHT_WAIT_MS);
             let response = self.start_request(request).await?.read_body().await?;
@@ -318,6 +355,7 @@ impl Endpoint {
             .unwrap_or_default();
         // A proxy's own response has no such header, nor has that of release 0.5.0.
         let incarnation = get_header(INCARNATION_HEADER).and_then(|value| value.parse().ok());
+        let retry_after_s = get_header("retry-after").and_then(|value| value.parse().ok());
         let check = incarnation.and_then(|incarnation| {
             get_chain_guard()?.check_response(StatedChain {
                 validator,
@@ -336,6 +374,7 @@ impl Endpoint {
             is_ready: !response.headers().contains_key(READINESS_HEADER),
             round_trip,
             finalized_height,
+            retry_after_s,
             body: response.into_body(),
             request,
             observation,
@@ -436,7 +475,8 @@ impl Endpoint {
         let result = result.unwrap_or_else(|_| {
             // A busy validator still answers the requests ahead of the check.
             if !self.has_responded_since(started_at) {
-                *self.connections.lock() = Default::default();
+                (self.connections.lock().iter_mut()).for_each(LaneConnections::remove_connections);
+                self.connection_replacement.notify_waiters();
             }
             Err(self.build_connect_error(format!("no response within {HEALTH_CHECK_TIMEOUT:?}")))
         });

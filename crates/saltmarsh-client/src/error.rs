@@ -13,6 +13,8 @@ use crate::Institution;
 
 /// Starts the message of the error with which a proxy answers for a stopped validator.
 pub(crate) const BAD_GATEWAY_PREFIX: &str = "the proxy has no server: HTTP status ";
+/// Ends the message of a `history_unavailable` after which the server resumes its search where it stopped.
+const UNFINISHED_SEARCH_SUFFIX: &str = "repeat the request to continue it";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -150,6 +152,12 @@ impl ClientError {
                 .is_some_and(Self::is_history_unavailable),
             _ => self.code() == Some(ErrorCode::HistoryUnavailable),
         }
+    }
+
+    /// Whether a server's search has reached its work limit. Only that server has the progress.
+    pub(crate) fn is_unfinished_search(&self) -> bool {
+        matches!(self, Self::Api { response, .. } if response.code == ErrorCode::HistoryUnavailable
+            && response.message.ends_with(UNFINISHED_SEARCH_SUFFIX))
     }
 
     /// Whether a proxy answered as that of a stopped validator does.

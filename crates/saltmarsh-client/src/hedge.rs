@@ -12,6 +12,7 @@ use saltmarsh_dispatch::Failure;
 use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
+use crate::backoff::get_retry_delay;
 use crate::confirmation::{Confirmation, Demand};
 use crate::endpoint::Endpoint;
 use crate::outage::Outages;
@@ -337,6 +338,14 @@ impl Client {
             false => usize::MAX,
         };
         let dispatch = &self.shared.dispatch;
+        let run_attempt = |endpoint: Arc<Endpoint>, delay: Option<Duration>| async move {
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            }
+            let result =
+                async { check_response(endpoint.send_request(request).await?).await }.await;
+            (endpoint, result)
+        };
         let mut attempts = FuturesUnordered::new();
         let mut open_endpoints: Vec<Arc<Endpoint>> = Vec::new();
         let mut timely: Vec<TimelyAttempt> = Vec::new();
@@ -411,11 +420,7 @@ impl Client {
                     started_at: now,
                     deadline: now + delay,
                 });
-                attempts.push(async move {
-                    let result =
-                        async { check_response(endpoint.send_request(request).await?).await }.await;
-                    (endpoint, result)
-                });
+                attempts.push(run_attempt(endpoint, None));
             }
             let deadlines = timely.iter().map(|attempt| attempt.deadline);
             let wake_at = deadlines
@@ -445,6 +450,14 @@ impl Client {
                     continue;
                 }
             };
+            // The search counts as one long attempt. That is hedged, because its progress may be false.
+            if let Err(error) = &result
+                && error.is_unfinished_search()
+            {
+                race.retry.record_error(&endpoint, error.clone());
+                attempts.push(run_attempt(endpoint, Some(get_retry_delay(error))));
+                continue;
+            }
             timely.retain(|attempt| attempt.endpoint.validator != endpoint.validator);
             open_endpoints.retain(|other| other.validator != endpoint.validator);
             if lacks_endpoint {

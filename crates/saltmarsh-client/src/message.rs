@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::Full;
 use saltmarsh_api::paths::build_path;
-use saltmarsh_api::{ErrorCode, ErrorResponse};
+use saltmarsh_api::{ErrorCode, ErrorResponse, HealthResponse};
 use saltmarsh_types::{BatchKey, Decode, Height, ValidatorId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -143,6 +143,23 @@ impl Response {
             validator: self.validator,
             response,
         })
+    }
+
+    /// Puts the `Retry-After` header of a proxy's error into the body, where a validator states it.
+    /// A body in one of the API's formats is kept.
+    pub(crate) fn with_proxy_delay(mut self, delay_s: u64) -> Self {
+        if self.parse_json::<ErrorResponse>().is_err()
+            && self.parse_json::<HealthResponse>().is_err()
+        {
+            let error = ErrorResponse {
+                retry_after_ms: Some(delay_s.saturating_mul(1000)),
+                ..build_proxy_error(self.status, &self.body)
+            };
+            self.body = serde_json::to_vec(&error)
+                .expect("it has only string keys")
+                .into();
+        }
+        self
     }
 
     pub(crate) fn parse_json<T: DeserializeOwned>(&self) -> Result<T, ClientError> {

@@ -91,6 +91,11 @@ impl LaneConnections {
         self.entries.retain(is_kept);
     }
 
+    /// Like [`Self::remove_connection`] for each connection.
+    pub fn remove_connections(&mut self) {
+        self.entries.retain(|_| self.is_pinned);
+    }
+
     pub fn close_idle_connections(&mut self, should_keep_first: bool) {
         if let Some(first) = self.entries.first_mut() {
             first.was_used |= should_keep_first;

@@ -20,6 +20,7 @@ pub(crate) struct ResponseHead<'a> {
     pub is_ready: bool,
     /// The time from the request to this head, without the time to connect.
     pub round_trip: Duration,
+    pub(super) retry_after_s: Option<u64>,
     pub(super) body: Incoming,
     pub(super) request: &'a Request,
     pub(super) observation: RequestObservation<'a>,
@@ -63,6 +64,10 @@ impl ResponseHead<'_> {
             Err(error) => Err(TransportError::Stream(describe_error(&*error))),
         };
         self.observation.report_result(result.as_ref());
-        result.map_err(|cause| ClientError::Transport { validator, cause })
+        let response = result.map_err(|cause| ClientError::Transport { validator, cause })?;
+        Ok(match self.retry_after_s {
+            Some(delay_s) if !self.status.is_success() => response.with_proxy_delay(delay_s),
+            _ => response,
+        })
     }
 }

@@ -14,6 +14,7 @@ mod outages;
 mod overload;
 mod reads;
 mod restarts;
+mod retries;
 mod signers;
 mod streams;
 mod support;

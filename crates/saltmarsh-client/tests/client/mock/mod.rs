@@ -40,6 +40,10 @@ pub enum Behavior {
     BadGateway,
     /// Answers 503 with this body, as a proxy does.
     ProxyUnavailable(&'static str),
+    /// Answers 429 with this `Retry-After`, as a proxy does.
+    ProxyRateLimit(&'static str),
+    /// Needs this many further requests to finish its search for a feed page.
+    ContinueSearch(u32),
     /// Accepts batches and drops them.
     DropBatches,
     /// Drops batches, never acknowledges one, and never answers a request for a finalization.
@@ -148,6 +152,8 @@ pub struct MockValidator {
     pub authorizations: Mutex<std::collections::BTreeSet<String>>,
     /// `notify_waiters` closes the open connections.
     pub disconnection: tokio::sync::Notify,
+    /// After `notify_waiters`, the open connections carry no further bytes, as behind a firewall that has lost its state.
+    pub packet_loss: tokio::sync::Notify,
 }
 
 pub struct MockNetwork {
@@ -175,8 +181,10 @@ async fn serve_connections(listener: TcpListener, validator: Arc<MockValidator>,
         let (counter, validator) = (counter.clone(), validator.clone());
         tokio::spawn(async move {
             let _counter = counter;
+            let mut connection = Box::pin(builder.serve_connection(TokioIo::new(stream), service));
             tokio::select! {
-                _ = builder.serve_connection(TokioIo::new(stream), service) => {}
+                _ = &mut connection => {}
+                () = validator.packet_loss.notified() => std::future::pending().await,
                 () = validator.disconnection.notified() => {}
             }
         });
@@ -230,6 +238,7 @@ impl MockNetwork {
                 authorizations: Mutex::default(),
                 max_streams: MAX_STREAMS.into(),
                 disconnection: Default::default(),
+                packet_loss: Default::default(),
             });
             tasks.spawn(serve_connections(
                 listener,

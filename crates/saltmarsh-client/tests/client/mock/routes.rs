@@ -301,6 +301,15 @@ async fn inject_faults(
         (Behavior::ProxyUnavailable(body), _) => {
             (StatusCode::SERVICE_UNAVAILABLE, body).into_response()
         }
+        (Behavior::ProxyRateLimit(delay), _) => {
+            (StatusCode::TOO_MANY_REQUESTS, [("retry-after", delay)]).into_response()
+        }
+        (Behavior::ContinueSearch(count @ 1..), _) if request.uri().path() == paths::FEED => {
+            *validator.behavior.lock() = Behavior::ContinueSearch(count - 1);
+            let message = "the search reached its work limit; repeat the request to continue it";
+            let body = saltmarsh_api::ErrorResponse::new(ErrorCode::HistoryUnavailable, message);
+            (StatusCode::SERVICE_UNAVAILABLE, Json(body)).into_response()
+        }
         (Behavior::BadGateway, _) => StatusCode::BAD_GATEWAY.into_response(),
         (Behavior::LoseResponse, _) if request.uri().path() == paths::BATCHES => {
             next.run(request).await;
