@@ -38,6 +38,14 @@ impl Client {
         validators
     }
 
+    /// Returns the servers that may supply a proven result, in ascending order. Unlike
+    /// [`Self::list_confirming_validators`], it includes untrusted followers.
+    pub(crate) fn list_proof_sources(&self) -> Vec<ValidatorId> {
+        let (confirming, mut servers) = (self.list_confirming_validators(), self.list_validators());
+        servers.retain(|&id| confirming.contains(&id) || self.is_untrusted_follower(id));
+        servers
+    }
+
     /// Whether the client has `confirmation_count` honest endpoints, whichever validators are faulty.
     pub(crate) fn can_outvote_faults(&self) -> bool {
         self.list_confirming_validators().len() >= 2 * self.get_confirmation_count() - 1

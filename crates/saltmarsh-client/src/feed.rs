@@ -16,7 +16,7 @@ use saltmarsh_api::{
 };
 use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{
-    AccountId, ClaimedReceipts, ParticipantId, Reference, RestartHistory, ValidatorId,
+    AccountId, ClaimedReceipts, Height, ParticipantId, Reference, RestartHistory, ValidatorId,
     VerifiedReceipt,
 };
 
@@ -198,6 +198,15 @@ impl Feed {
         Ok(start.is_some())
     }
 
+    /// After an error, moves the cursor above `last_height`. Returns `false` if it is there already.
+    pub(crate) fn skip_blocks(&mut self, last_height: Height) -> bool {
+        let is_behind = self.next_position.height.max(Height(1)) <= last_height;
+        if is_behind {
+            self.next_position = Cursor::from_height(last_height.next());
+        }
+        is_behind
+    }
+
     async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {
         self.check_cursor().await?;
         let page = match self.find_proven_feed() {
@@ -247,9 +256,9 @@ impl Feed {
         let verify_proofs = client.shared.options.verify_proofs;
         request.accepted_type = verify_proofs.then_some(BINARY_CONTENT_TYPE);
         let policy = ReadPolicy {
-            preferred: self
-                .short_page_source
-                .and_then(|previous| self.select_next_source(previous)),
+            preferred: self.short_page_source.and_then(|previous| {
+                self.select_next_source(client.list_confirming_validators(), previous)
+            }),
             ..self.confirmation.into()
         };
         let check_response = |response: Response| async move {
@@ -343,10 +352,13 @@ impl Feed {
         Ok((entries, next_cursor))
     }
 
-    /// Returns the healthy validator that follows `previous`. A single page cannot be compared with
-    /// others, so validators take turns, and the honest ones ensure progress.
-    fn select_next_source(&self, previous: ValidatorId) -> Option<ValidatorId> {
-        let mut validators = self.client.list_confirming_validators();
+    /// Returns the healthy server that follows `previous`. A single page cannot be compared with
+    /// others, so servers take turns, and the honest ones ensure progress.
+    fn select_next_source(
+        &self,
+        mut validators: Vec<ValidatorId>,
+        previous: ValidatorId,
+    ) -> Option<ValidatorId> {
         validators.sort_by_key(|&validator| validator <= previous);
         self.client.shared.dispatch.update(|dispatcher, now| {
             let mut validators = validators.into_iter();

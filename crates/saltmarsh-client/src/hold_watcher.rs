@@ -1,4 +1,5 @@
-//! Finds the outcomes of any number of holds with one reader of a participant's proven feed.
+//! Finds the outcomes of any number of holds with one reader of a participant's proven feed per window of
+//! blocks in which they were opened. So an old hold, whose pages can be slow or unavailable, delays no new one.
 //!
 //! A hold has expired only if consecutive pages lead from its own receipt to a block beyond its deadline,
 //! without a closing resolution. Neither a clock nor a later header shows that. The pages must be of one
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::feed::LONG_POLL_TIME;
 use crate::hold_outcome::HoldOutcome;
+use crate::reads::ARCHIVE_WINDOW_BLOCKS;
 use crate::{Client, ClientError, Feed, FeedOptions, TransferReceipt};
 
 /// The number of pages after which their chain is proven even without an expiry.
@@ -163,7 +165,8 @@ impl State {
 pub(crate) struct HoldWatcher {
     client: Client,
     participant: ParticipantId,
-    state: Arc<Mutex<State>>,
+    /// By the index of the archive window of their holds.
+    states: Arc<Mutex<BTreeMap<u64, Arc<Mutex<State>>>>>,
 }
 
 impl HoldWatcher {
@@ -171,7 +174,7 @@ impl HoldWatcher {
         Self {
             client: client.clone(),
             participant: signer.get_feed(),
-            state: Arc::default(),
+            states: Arc::default(),
         }
     }
 
@@ -180,10 +183,11 @@ impl HoldWatcher {
         self.client.check_chain()?;
         let (waiter, result) = oneshot::channel();
         {
-            let mut state = self.state.lock();
+            let reader = self.get_reader(cursor);
+            let mut state = reader.state.lock();
             state.add_waiter(cursor, waiter);
             if state.reader.as_ref().is_none_or(JoinHandle::is_finished) {
-                state.reader = Some(tokio::spawn(self.clone().read_pages()));
+                state.reader = Some(tokio::spawn(reader.clone().read_pages()));
             }
         }
         result
@@ -191,6 +195,27 @@ impl HoldWatcher {
             .expect("a watch ends only with a result, or without a waiting call")
     }
 
+    fn get_reader(&self, cursor: Cursor) -> WindowReader {
+        let mut states = self.states.lock();
+        // A state without a reader has no watch.
+        states.retain(|_, state| Arc::strong_count(state) > 1);
+        let state = states.entry(cursor.height.0 / ARCHIVE_WINDOW_BLOCKS);
+        WindowReader {
+            client: self.client.clone(),
+            participant: self.participant,
+            state: state.or_default().clone(),
+        }
+    }
+}
+
+#[derive(Clone)]
+struct WindowReader {
+    client: Client,
+    participant: ParticipantId,
+    state: Arc<Mutex<State>>,
+}
+
+impl WindowReader {
     /// Reads the page at `cursor`. `blocks` has the certified blocks of the pages so far, or a descendant.
     async fn read_page(
         &self,

@@ -23,6 +23,8 @@ use crate::{Client, ClientError, Request, Response};
 
 /// Holds the largest payload in hexadecimal.
 pub(crate) const MAX_BULK_RESPONSE_BYTES: usize = 4 * MAX_PAYLOAD_BYTES;
+/// A validator reads one object of its archive for each window of this many blocks in a proof.
+pub(crate) const ARCHIVE_WINDOW_BLOCKS: u64 = 1024;
 /// The time allowed for reading many blocks from disk before another validator is asked too.
 pub(crate) const SCAN_SERVICE_TIME: Duration = Duration::from_secs(2);
 

@@ -180,7 +180,9 @@ impl Feed {
         };
         let short_source = self.sources.previous.filter(|_| self.sources.was_short);
         let policy = ReadPolicy {
-            preferred: short_source.and_then(|previous| self.select_next_source(previous)),
+            preferred: short_source.and_then(|previous| {
+                self.select_next_source(client.list_proof_sources(), previous)
+            }),
             ..ReadPolicy::default()
         };
         let (subject, certified) = (RangeSubject::Feed(participant), certified.as_ref());
@@ -249,9 +251,7 @@ impl Feed {
     }
 
     fn select_random_source(&self, previous: ValidatorId) -> Option<ValidatorId> {
-        let mut validators = self.client.list_confirming_validators();
-        let followers = self.client.list_validators().into_iter();
-        validators.extend(followers.filter(|&id| self.client.is_untrusted_follower(id)));
+        let mut validators = self.client.list_proof_sources();
         validators.retain(|&validator| {
             validator != previous && self.client.shared.dispatch.pool.has_access(validator)
         });

@@ -16,11 +16,10 @@ use tokio::time::Instant;
 use super::payment::PaymentReceipt;
 use crate::confirmation::Confirmation;
 use crate::hedge::ReadPolicy;
+use crate::reads::ARCHIVE_WINDOW_BLOCKS;
 use crate::{Client, ClientError, Request, Response};
 
 pub(super) const MAX_ANCHORS_PER_PROOF: usize = 256;
-/// A validator reads one object of its archive for each window of this many blocks in a proof.
-const ARCHIVE_WINDOW_BLOCKS: u64 = 1024;
 const MAX_WINDOWS_PER_PROOF: usize = 8;
 /// The pause before validators that are below an anchor are asked again.
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -407,8 +407,8 @@ impl Follower {
             let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
             let (entries, next_height) = match feed.next_final_page().await {
                 Ok(entries) => (entries, feed.position().height),
-                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    let next_height = skip_pruned_blocks(feed, error).await?;
+                Err(error) => {
+                    let next_height = self.skip_missing_blocks(feed, error).await?;
                     if start_height.next() >= self.get_log_start() {
                         return Ok(());
                     }
@@ -417,7 +417,6 @@ impl Follower {
                         .await?;
                     continue;
                 }
-                Err(error) => return Err(error.into()),
             };
             let payments = self.list_own_payments(&entries);
             for &hold in payments.iter().filter(|found| found.is_open_hold()) {
@@ -440,6 +439,31 @@ impl Follower {
         starts.next_back().map_or(Height(0), |&(height, _)| height)
     }
 
+    /// Returns the height up to which the blocks count as pruned after `error`, or 0.
+    ///
+    /// A lost archive causes the same error as an outage. So the validators must state that their
+    /// history starts later, and the caller must have accepted the gap.
+    async fn find_lost_height(&self, error: &ClientError) -> Height {
+        if !error.is_history_unavailable() || self.accepted_height == Height(0) {
+            return Height(0);
+        }
+        let shared_start = self.find_shared_start().await.max(Height(1));
+        shared_start.previous().min(self.accepted_height)
+    }
+
+    /// Returns the height at which `feed` continues after `error`, if that is about pruned or lost blocks.
+    async fn skip_missing_blocks(
+        &self,
+        feed: &mut Feed,
+        error: ClientError,
+    ) -> Result<Height, ClientError> {
+        let has_skipped = match error.code() {
+            Some(ErrorCode::HistoryPruned) => feed.skip_pruned_blocks().await?,
+            _ => feed.skip_blocks(self.find_lost_height(&error).await),
+        };
+        has_skipped.then(|| feed.position().height).ok_or(error)
+    }
+
     /// Skips the pruned blocks above `start_height` and up to `gap_end`, which no count covers.
     async fn record_gap(&self, start_height: Height, gap_end: Height) -> Result<(), OutboxError> {
         self.access_history(move |history, log_start| {
@@ -453,13 +477,5 @@ impl Follower {
             })
         })
         .await
-    }
-}
-
-/// Returns the height at which `feed` continues after `error`, which is `history_pruned`.
-async fn skip_pruned_blocks(feed: &mut Feed, error: ClientError) -> Result<Height, ClientError> {
-    match feed.skip_pruned_blocks().await? {
-        true => Ok(feed.position().height),
-        false => Err(error),
     }
 }

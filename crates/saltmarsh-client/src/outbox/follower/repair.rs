@@ -1,7 +1,8 @@
 //! Searches for the payments that the count has revealed, and records a gap if they are pruned.
 //!
 //! A read reports `history_pruned` once enough validators have, although another one may have the
-//! blocks in an archive. So an outbox that has not accepted a gap asks each validator for them.
+//! blocks in an archive. So an outbox that has not accepted a gap asks each validator and
+//! follower for them. Their entries are proven, and the count decides whether any is missing.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use saltmarsh_api::{ErrorCode, FeedEntry};
 use saltmarsh_types::{Guard, Height, ValidatorId};
 use tokio::time::{Instant, timeout_at};
 
-use super::{FeedSource, Follower, skip_pruned_blocks};
+use super::{FeedSource, Follower};
 use crate::ClientError;
 use crate::outbox::error::OutboxError;
 use crate::outbox::history::Lookup;
@@ -107,11 +108,10 @@ impl Follower {
                     (scan.cursors).extend(payments.iter().map(|found| found.receipt.cursor));
                     self.store_payments(payments).await?;
                 }
-                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    let next_height = skip_pruned_blocks(&mut feed, error).await?;
+                Err(error) => {
+                    let next_height = self.skip_missing_blocks(&mut feed, error).await?;
                     scan.pruned_height = next_height.previous().min(end_height);
                 }
-                Err(error) => return Err(error.into()),
             }
         }
         Ok(scan)
@@ -143,7 +143,7 @@ impl Follower {
         if remove_gap().await? {
             return Ok(());
         }
-        let validators = self.client.list_confirming_validators().into_iter();
+        let validators = self.client.list_proof_sources().into_iter();
         let mut scans = FuturesUnordered::from_iter(validators.map(async |validator| {
             (
                 validator,

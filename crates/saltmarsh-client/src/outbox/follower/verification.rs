@@ -104,9 +104,22 @@ impl Follower {
     pub(super) async fn compare_anchors(
         &self,
         comparison: &mut Comparison,
-        anchors: Vec<Anchor>,
+        mut anchors: Vec<Anchor>,
     ) -> Result<(), OutboxError> {
-        match comparison.add_anchors(&self.client, anchors).await {
+        let mut result = comparison.add_anchors(&self.client, anchors.clone()).await;
+        if let Err(error) = &result {
+            let lost_height = self.find_lost_height(error).await;
+            let lost_anchors = anchors.extract_if(.., |anchor| anchor.height <= lost_height);
+            if let Some(height) = lost_anchors
+                .map(|anchor| anchor.height)
+                .max()
+                .filter(|_| lost_height > Height(0))
+            {
+                self.raise_unproven_height(height);
+                result = comparison.add_anchors(&self.client, anchors).await;
+            }
+        }
+        match result {
             // Only validators that have lost their archive lack a header.
             Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                 if comparison.lost_height > self.accepted_height {

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::PAYEE;
 use crate::outbox::omission::{ProxyResult, forward_request, serve_pruned_history, start_proxy};
+use crate::outbox::proven_feed::forge_pages;
 use crate::outbox::reversals::wait_for_height;
 use crate::support::{INITIAL_BALANCE, Network, STATE_DIRECTORY, wait_until};
 
@@ -97,4 +98,67 @@ async fn outbox_reports_and_accepts_the_gap_of_an_untrusted_follower() {
     let output = network.run_command(&format!("{} --config follower.toml {option}", pay("INV-2")));
     output.assert_result(0, "SETTLED");
     assert_eq!(network.get_balance(PAYEE), INITIAL_BALANCE + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_untrusted_follower_closes_a_gap() {
+    let network = Network::start(1);
+    let payment = format!("transfer --from 0 --to {PAYEE} --amount 1 --reference INV-1");
+    let height = network.get_json(&payment)["height"].as_u64().unwrap();
+    wait_for_height(&network, height + 1);
+    std::fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    let url = get_api_url(&network);
+    let prune = move |request| serve_pruned_history(url.clone(), request, Height(height + 1));
+    let validator = EndpointEntry {
+        validator: ValidatorId(0),
+        url: Some(start_proxy(prune).await),
+        token_file: Some(network.get_path("operator.token")),
+    };
+    let payment = format!("{payment} --config follower.toml");
+    let stopped_url = start_proxy(|_| async { anyhow::bail!("the follower is down") }).await;
+    write_client_file(&network, stopped_url, vec![validator.clone()]);
+    let output = network.run_command(&payment);
+    output.assert_result(1, "--accept-pruned-history");
+    write_client_file(&network, get_api_url(&network), vec![validator]);
+    assert_eq!(network.get_json(&payment)["already_paid"], true);
+    assert_eq!(network.get_balance(PAYEE), INITIAL_BALANCE + 1);
+}
+
+/// Answers at the first cursor with the page of a future one, which is valid, and does not advance.
+async fn serve_empty_page(url: String, mut request: Request<Incoming>) -> ProxyResult {
+    let target = request.uri().to_string();
+    let target = target.replace("cursor=0%3A0", "cursor=999999%3A0");
+    *request.uri_mut() = target.replace("wait_ms=2000", "wait_ms=0").parse()?;
+    forge_pages(url, request, |page| page.cursor = Default::default()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_leaves_the_follower_that_withholds_its_entries() {
+    let network = Network::start(1);
+    network.get_json(&format!("transfer --from 0 --to {PAYEE} --amount 7"));
+    let url = get_api_url(&network);
+    let withhold = move |request| serve_empty_page(url.clone(), request);
+    let url = get_api_url(&network);
+    let delay = move |request| {
+        let url = url.clone();
+        async move {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            forward_request(url, request, false).await
+        }
+    };
+    write_client_file(&network, start_proxy(withhold).await, Vec::new());
+    let mut file = ClientFile::read(&network.get_path("follower.toml")).unwrap();
+    file.followers.push(FollowerEntry {
+        url: start_proxy(delay).await,
+        ..file.followers[0].clone()
+    });
+    let options = saltmarsh_client::ClientOptions::from_file(&file).unwrap();
+    let client = saltmarsh_client::Client::new(network.generated.genesis.clone(), options).unwrap();
+    client.connect_all().await;
+    let mut feed = client.open_feed(saltmarsh_client::FeedOptions {
+        participant: Some(saltmarsh_types::ParticipantId(0)),
+        ..Default::default()
+    });
+    let entry = tokio::time::timeout(crate::support::TIMEOUT, feed.next_entry()).await;
+    assert_eq!(entry.unwrap().unwrap().amount, 7);
 }
