@@ -6,4 +6,6 @@
 
 **Cause.** The branch is joined only with the agent's first ID.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `clearing_id_does_not_bypass_the_entry_of_a_branch`.

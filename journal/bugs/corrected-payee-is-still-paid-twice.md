@@ -6,4 +6,6 @@
 
 **Cause.** The search for a corrected payee covers only the window, compares the payer, and is omitted for rows from results.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `refuses_the_correction_of_a_payee_that_an_export_has_paid_before_the_window`.

@@ -6,4 +6,6 @@
 
 **Cause.** `OrgnlMsgNmId` is not read, so `InstgAgt` is always the payer.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `refuses_the_return_of_a_direct_debit`.

@@ -6,4 +6,6 @@
 
 **Cause.** The rule for changed references compares only the accounts and amounts of a run.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `pays_two_messages_with_different_uetrs_and_an_equal_amount`.

@@ -6,4 +6,6 @@
 
 **Cause.** `get_hold_cursor` marks the restart records as checked, although nothing has fetched them.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `client_that_has_made_a_hold_cursor_refuses_a_reversed_one`.

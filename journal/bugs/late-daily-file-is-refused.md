@@ -6,4 +6,6 @@
 
 **Cause.** A dated row matches every payment after its date, even one whose own row had an earlier date.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `pays_daily_files_that_are_each_a_day_late`.

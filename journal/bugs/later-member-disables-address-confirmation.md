@@ -6,4 +6,6 @@
 
 **Cause.** The rule counts only the validators of the set that the client has verified, which is that of genesis in a new process.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `participant_that_lists_a_later_member_sends_no_token_to_a_previous_address`.

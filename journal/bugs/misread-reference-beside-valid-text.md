@@ -6,4 +6,6 @@
 
 **Cause.** The check tests the row instead of the field.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `refuses_a_misread_reference_beside_valid_text`.

@@ -6,4 +6,6 @@
 
 **Cause.** Parts are checked only for the errors of spreadsheets, and that check needs a final `!` or `?`.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `refuses_the_marker_of_a_missing_value_as_a_reference_part`.

@@ -6,4 +6,6 @@
 
 **Cause.** The search for single transfers starts at the window, not at the row's date.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `refuses_a_dated_row_that_a_single_transfer_has_paid_before_the_window`.

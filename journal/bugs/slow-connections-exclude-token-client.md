@@ -6,4 +6,6 @@
 
 **Cause.** The timeout of the probes that confirm an address is fixed, and each retry opens new connections.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `participant_without_urls_reads_although_each_response_takes_over_2_s`.

@@ -6,4 +6,6 @@
 
 **Cause.** It does not pair a hold with its acceptance.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** No fix was tried.
+
+**Expected failure.** `verify_accepts_the_proof_of_an_accepted_hold`.

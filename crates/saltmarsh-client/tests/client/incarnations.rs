@@ -251,3 +251,17 @@ async fn one_validator_proves_nothing_with_a_stopped_chain_that_is_ahead_of_the_
     wait_until_old().await;
     assert_unproven(&fixture, &batch).await;
 }
+
+/// Validators of release 0.5.0 name no incarnation in their responses.
+#[tokio::test]
+#[should_panic(expected = "a reversed cursor is accepted")]
+async fn client_that_has_made_a_hold_cursor_refuses_a_reversed_one() {
+    let fixture = Fixture::start(4).await;
+    let position = send_transfer(&fixture).await.unwrap().cursor;
+    let reversed = fixture.client.get_hold_cursor(position);
+    restart_network(&fixture, position.height, false);
+    let client = connect_client(&fixture, |_| {});
+    let _ = client.get_hold_cursor(position);
+    let result = client.check_hold_cursor(reversed).await;
+    assert!(result.is_err(), "a reversed cursor is accepted");
+}

@@ -252,26 +252,82 @@ async fn options_without_a_participant_send_no_token_while_no_validator_can_reve
     );
 }
 
+/// Returns the client of a file that has a token for each of `indexes`, and no `url` for `unconfigured_indexes`.
+fn load_client(
+    fixture: &Fixture,
+    directory: &tempfile::TempDir,
+    participant: Option<ParticipantId>,
+    indexes: &[usize],
+    unconfigured_indexes: &[usize],
+) -> Client {
+    let token_file = directory.path().join("token");
+    files::write_secret_file(&token_file, b"secret").unwrap();
+    let endpoints = fixture.network.list_endpoints();
+    let entries = indexes.iter().map(|index| files::EndpointEntry {
+        validator: endpoints[*index].validator,
+        url: (endpoints[*index].url.clone()).filter(|_| !unconfigured_indexes.contains(index)),
+        token_file: Some(token_file.clone()),
+    });
+    let file = files::ClientFile {
+        participant,
+        endpoints: entries.collect(),
+        ..Default::default()
+    };
+    let options = ClientOptions::from_file(&file).unwrap();
+    Client::new(fixture.client.genesis().clone(), options).unwrap()
+}
+
+#[tokio::test]
+#[should_panic(expected = "the previous address has the token")]
+async fn participant_that_lists_a_later_member_sends_no_token_to_a_previous_address() {
+    let (fixture, directory) = (start_network().await, tempfile::tempdir().unwrap());
+    fixture.network.ledger.change_members(&[], 1);
+    fixture.settle_amounts(&[1]).await;
+    publish_address(&fixture, 3, 1);
+    (fixture.network).set_behavior([PREVIOUS_INDEX], Behavior::SignGenesisAddress);
+    fixture.network.set_behavior([0, 4], Behavior::Reset);
+    let client = load_client(
+        &fixture,
+        &directory,
+        Some(ParticipantId(0)),
+        &[0, 1, 4],
+        &[PREVIOUS_INDEX],
+    );
+    let _ = client.pin_validator(MOVED).get_account(PAYEE).await;
+    assert!(
+        !has_received_token(&fixture, PREVIOUS_INDEX),
+        "the previous address has the token"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "confirm that the address is current")]
+async fn participant_without_urls_reads_although_each_response_takes_over_2_s() {
+    start_clock_ticks();
+    let fixture = Fixture::start_with(&[2200; 4], |_| {}).await;
+    let (directory, indexes) = (tempfile::tempdir().unwrap(), [0, 1, 2, 3]);
+    let client = load_client(
+        &fixture,
+        &directory,
+        Some(ParticipantId(0)),
+        &indexes,
+        &indexes,
+    );
+    client.pin_validator(MOVED).get_supply().await.unwrap();
+}
+
 /// Only an operator must be able to read the last running validator without a `url`.
 #[tokio::test]
 async fn participant_sends_no_token_while_too_few_validators_can_reveal_a_move() {
     for participant in [Some(ParticipantId(0)), None] {
         let (fixture, directory) = (start_network().await, tempfile::tempdir().unwrap());
-        let token_file = directory.path().join("token");
-        files::write_secret_file(&token_file, b"secret").unwrap();
-        let endpoints = fixture.network.list_endpoints().into_iter().take(4);
-        let entries = endpoints.map(|endpoint| files::EndpointEntry {
-            validator: endpoint.validator,
-            url: endpoint.url.filter(|_| endpoint.validator != MOVED),
-            token_file: Some(token_file.clone()),
-        });
-        let file = files::ClientFile {
+        let client = load_client(
+            &fixture,
+            &directory,
             participant,
-            endpoints: entries.collect(),
-            ..Default::default()
-        };
-        let options = ClientOptions::from_file(&file).unwrap();
-        let client = Client::new(fixture.client.genesis().clone(), options).unwrap();
+            &[0, 1, 2, 3],
+            &[PREVIOUS_INDEX],
+        );
         let (client, others) = (client.pin_validator(MOVED), [0, 2, 3]);
         fixture.network.set_behavior(others, Behavior::Reset);
         let result = client.get_account(PAYEE).await;

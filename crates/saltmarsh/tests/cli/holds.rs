@@ -200,6 +200,21 @@ async fn proof_of_an_expired_hold_has_no_other_receipt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "verify refuses a paid hold")]
+async fn verify_accepts_the_proof_of_an_accepted_hold() {
+    let network = start_version_5_network(1, 600_000);
+    let [bank_a, bank_b] = [0, 1].map(|index| load_participant(&network, index));
+    let id = generate_id(&bank_a).await;
+    let hold = build_hold(0, 250, 1, id.timestamp_ms() + 600_000);
+    let held = execute_content(&bank_a, id, BatchContent::Transfers(vec![hold.clone()])).await;
+    let cursor = get_cursor(&held, 0);
+    resolve_holds(&bank_b, &[Resolution::new(cursor, hold, None)]).await;
+    download_proof(&network, &format!("hold {cursor}"));
+    let output = network.run_command("verify proof.bin --genesis genesis.json");
+    assert_eq!(output.exit_code, 0, "verify refuses a paid hold");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn expiry_is_proven_only_for_a_hold_without_a_closing_resolution() {
     let network = start_version_5_network(1, 60_000);
     let [bank_a, bank_b] = [0, 1].map(|index| load_participant(&network, index));

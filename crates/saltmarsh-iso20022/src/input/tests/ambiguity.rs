@@ -245,3 +245,27 @@ fn refuses_a_time_of_settlement_in_the_future() {
         assert_eq!(list_payments(build_text("2027-01-08T09:00:00Z")).len(), 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "the return debits its sender")]
+fn refuses_the_return_of_a_direct_debit() {
+    let text = build_return(&[
+        "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.003.001.08</OrgnlMsgNmId></OrgnlGrpInf>",
+    ]);
+    let result = parse_with_mapping(text, MAPPING);
+    assert!(result.is_err(), "the return debits its sender");
+}
+
+#[test]
+#[should_panic(expected = "the bank's account is paid")]
+fn clearing_id_does_not_bypass_the_entry_of_a_branch() {
+    let member = "<ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>1</MmbId></ClrSysMmbId>";
+    let agent = format!("{member}</FinInstnId><BrnchId><Id>2</Id></BrnchId>");
+    let creditor = replace_text(CREDITOR, "</FinInstnId>", &agent)
+        + "<CdtrAcct><Id><Othr><Id>55</Id></Othr></Id></CdtrAcct>";
+    let text = replace_text(&build_credit_transfer(), CREDITOR, &creditor);
+    let mapping = MAPPING.replace("[agents]", "'BBBBFRPP;branch=2/55' = 704\n[agents]");
+    let payee =
+        parse_with_mapping(text, &mapping).map(|message| message.file.rows[0].transfer.payee);
+    assert_ne!(payee, Ok(AccountId(700)), "the bank's account is paid");
+}

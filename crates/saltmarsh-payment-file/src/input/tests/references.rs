@@ -254,3 +254,17 @@ fn reads_the_results_of_a_file_with_the_most_columns() {
     let text = format!("{}{}\n", text.trim_end(), ",".repeat(58));
     assert_eq!(parse_results(&text).unwrap().source_names.len(), 61);
 }
+
+#[test]
+#[should_panic(expected = "accepted \"payer")]
+fn refuses_the_marker_of_a_missing_value_as_a_reference_part() {
+    let text = build_text("Month;EndToEndId", "NULL;A1");
+    assert_refused(&text, "columns.Month = 'reference_part'", "NULL");
+}
+
+#[test]
+#[should_panic(expected = "accepted \"payer")]
+fn refuses_a_misread_reference_beside_valid_text() {
+    let text = build_text("EndToEndId;name", "MÃœLLER-17;Müller");
+    assert_refused(&text, "", "UTF-8");
+}

@@ -62,6 +62,17 @@ fn refuses_the_correction_of_a_payee_that_an_export_has_paid() {
 }
 
 #[test]
+#[should_panic(expected = "the payments to account 721")]
+fn refuses_the_correction_of_a_payee_that_an_export_has_paid_before_the_window() {
+    let mut testbed = start_with_rejected_invoice();
+    let lines = format!("{PER_PAYEE_HEADER}|1,721,1.00,INV-1,May");
+    pay_export(&testbed, "tuesday", &lines, "").assert_result(0, "");
+    testbed.advance_time(144);
+    pay_correction(&testbed, "monday", "corrected", [",720,100,", ",721,100,"]);
+    testbed.assert_paid(721, &[100]);
+}
+
+#[test]
 fn every_column_survives_repeated_corrections() {
     let testbed = Testbed::start();
     testbed.write_lines(

@@ -5,6 +5,12 @@ use saltmarsh_types::testing::build_transfer;
 
 use super::testbed::{MONTH_HOURS, Testbed};
 
+/// Returns the time one hour before `hours` from now.
+fn format_date(hours: i64) -> String {
+    let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    saltmarsh_payment_file::format_timestamp(time_ms.saturating_add_signed((hours - 1) * 3_600_000))
+}
+
 #[test]
 fn refuses_a_dated_copy_after_the_window() {
     let (mut testbed, row) = (Testbed::start(), "0,700,1,,Invoice 17,2020-01-31");
@@ -18,10 +24,6 @@ fn refuses_a_dated_copy_after_the_window() {
 #[test]
 fn refuses_a_relisted_row_with_its_date_but_pays_the_next_payroll() {
     let mut testbed = Testbed::start();
-    let format_date = |hours| {
-        let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        saltmarsh_payment_file::format_timestamp(time_ms + hours * 3_600_000 - 3_600_000)
-    };
     let row = format!("0,700,1,,,{}", format_date(0));
     // SEPA files have this date for "at once".
     let undated_files = [
@@ -33,7 +35,7 @@ fn refuses_a_relisted_row_with_its_date_but_pays_the_next_payroll() {
     }
     testbed.advance_time(MONTH_HOURS);
     (testbed.pay_rows("a/1.csv export", &format!("0,700,2,,,|{row}"))).assert_result(1, "line 3");
-    let row = format!("0,700,1,,,{}", format_date(MONTH_HOURS));
+    let row = format!("0,700,1,,,{}", format_date(MONTH_HOURS as i64));
     for (name, rows) in undated_files.into_iter().chain([("dated", row.as_str())]) {
         (testbed.pay_rows(&format!("a/1.csv {name}-2"), rows)).assert_result(0, "");
     }
@@ -147,4 +149,54 @@ fn needs_allow_duplicate_for_another_invoice_with_an_equal_amount() {
         .pay_rows("b/2.csv tuesday --allow-duplicate", row)
         .assert_result(0, "");
     testbed.assert_paid(700, &[1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn refuses_a_dated_row_that_a_single_transfer_has_paid_before_the_window() {
+    let (mut testbed, row) = (Testbed::start(), format!("0,700,5,,,{}", format_date(0)));
+    testbed.run_command("transfer --from 0 --to 700 --amount 5");
+    testbed.advance_time(144);
+    testbed.pay_rows("a/1.csv may", &row);
+    testbed.assert_paid(700, &[]);
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn pays_daily_files_that_are_each_a_day_late() {
+    let mut testbed = Testbed::start();
+    let pay_day = |testbed: &Testbed, day: i64| {
+        let date = format_date(24 * (day - 2));
+        let arguments = format!("a/1.csv day-{day} --duplicate-window-hours 12");
+        testbed.pay_rows(
+            &arguments,
+            &format!("0,700,5,,,{date}|0,701,{day},,,{date}"),
+        )
+    };
+    pay_day(&testbed, 1).assert_result(0, "");
+    testbed.advance_time(24);
+    pay_day(&testbed, 2);
+    testbed.assert_paid(700, &[5, 5]);
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn pays_two_messages_with_different_uetrs_and_an_equal_amount() {
+    let testbed = Testbed::start();
+    testbed.write_lines("banks.toml", "[agents]|AAAADEFF = 1|BBBBFRPP = 700");
+    let pay_message = |number: u32| {
+        testbed.write_file(&format!("a/{number}.xml"), format!(
+            "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf>\
+             <GrpHdr><MsgId>M{number}</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf><PmtId>\
+             <EndToEndId>E{number}</EndToEndId><UETR>0b1e4c52-7d3a-4f61-9a28-5c6e7f809a1{number}</UETR></PmtId>\
+             <IntrBkSttlmAmt Ccy=\"EUR\">5</IntrBkSttlmAmt>\
+             <DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>\
+             <CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt>\
+             </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>"
+        ));
+        testbed.pay_file(&format!("a/{number}.xml --mapping banks.toml"))
+    };
+    pay_message(1).assert_result(0, "");
+    pay_message(2);
+    testbed.assert_paid(700, &[500, 500]);
 }
