@@ -410,16 +410,16 @@ fn protocol_change_keeps_the_constants_and_never_lowers_the_version() {
         assert_error_contains(apply_change(current, &change, 1), expected);
     };
     check(3, "protocol_version 3 is below the minimum 6", |_| {});
-    check(5, "batch_ttl_ms is fixed", |parameters| {
+    check(6, "batch_ttl_ms is fixed", |parameters| {
         parameters.batch_ttl_ms += 1
     });
-    check(5, "max_clock_skew_ms is fixed", |parameters| {
+    check(6, "max_clock_skew_ms is fixed", |parameters| {
         parameters.max_clock_skew_ms += 1
     });
-    check(5, "checkpoint_interval_blocks is fixed", |parameters| {
+    check(6, "checkpoint_interval_blocks is fixed", |parameters| {
         parameters.checkpoint_interval_blocks += 1
     });
-    check(5, "checkpoint_delay_blocks is fixed", |parameters| {
+    check(6, "checkpoint_delay_blocks is fixed", |parameters| {
         parameters.checkpoint_delay_blocks += 1
     });
 }
