@@ -48,16 +48,19 @@ impl Segment {
 
 pub(crate) type BlockSegments = BTreeMap<ParticipantId, Segment>;
 
-fn count_entries(segments: &BlockSegments) -> usize {
+/// A block's segments, sorted by signer. A map would allocate space for 11 signers in each block.
+type StoredSegments = Arc<[(ParticipantId, Segment)]>;
+
+fn count_entries(segments: &StoredSegments) -> usize {
     segments
-        .values()
-        .map(|segment| segment.references.len())
+        .iter()
+        .map(|(_, segment)| segment.references.len())
         .sum()
 }
 
 /// Consecutive blocks that share one hash table. A run never changes, so forks can share it.
 struct Run {
-    blocks: Vec<(Height, Arc<BlockSegments>)>,
+    blocks: Vec<(Height, StoredSegments)>,
     last_height: Height,
     entry_count: usize,
     /// The latest height of each reference of each signer. The first lookup builds it.
@@ -72,7 +75,7 @@ impl Run {
         let starts = self.starts.get_or_init(|| {
             let mut starts = HashMap::<_, Vec<_>>::new();
             for (height, segments) in &self.blocks {
-                for (&signer, segment) in segments.iter() {
+                for &(signer, ref segment) in segments.iter() {
                     starts
                         .entry(signer)
                         .or_default()
@@ -91,7 +94,7 @@ impl Run {
         let heights = self.heights.get_or_init(|| {
             let mut heights = HashMap::with_capacity(self.entry_count);
             for (height, segments) in &self.blocks {
-                for (&signer, segment) in segments.iter() {
+                for &(signer, ref segment) in segments.iter() {
                     let keys = segment
                         .references
                         .iter()
@@ -116,7 +119,7 @@ pub(crate) struct WindowIndex {
 }
 
 impl WindowIndex {
-    fn from_blocks(blocks: &RedBlackTreeMapSync<Height, Arc<BlockSegments>>) -> Self {
+    fn from_blocks(blocks: &RedBlackTreeMapSync<Height, StoredSegments>) -> Self {
         let mut index = Self::default();
         for (&height, segments) in blocks {
             index.insert_latest_block(height, segments);
@@ -124,7 +127,7 @@ impl WindowIndex {
         index
     }
 
-    fn insert_latest_block(&mut self, height: Height, segments: &Arc<BlockSegments>) {
+    fn insert_latest_block(&mut self, height: Height, segments: &StoredSegments) {
         let (mut blocks, mut entry_count) =
             (vec![(height, segments.clone())], count_entries(segments));
         self.entry_count += entry_count;
@@ -145,7 +148,7 @@ impl WindowIndex {
         }));
     }
 
-    fn remove_oldest_block(&mut self, height: Height, segments: &BlockSegments) {
+    fn remove_oldest_block(&mut self, height: Height, segments: &StoredSegments) {
         self.entry_count -= count_entries(segments);
         self.runs.retain(|run| run.last_height > height);
     }
@@ -186,7 +189,7 @@ impl UncheckedEntries<'_> {
 #[derive(Clone, Default)]
 pub(crate) struct GuardWindow {
     /// The blocks that have entries.
-    blocks: RedBlackTreeMapSync<Height, Arc<BlockSegments>>,
+    blocks: RedBlackTreeMapSync<Height, StoredSegments>,
     /// Absent while the window has at most [`GUARD_WINDOW_BLOCKS`] blocks by rule.
     index: Option<WindowIndex>,
 }
@@ -220,8 +223,9 @@ impl GuardWindow {
             let mut segments = Vec::new();
             while position.height > guard.height
                 && let Some(block) = self.blocks.get(&position.height)
-                && let Some(segment) = block.get(&signer)
+                && let Ok(index) = block.binary_search_by_key(&signer, |(signer, _)| *signer)
             {
+                let (_, segment) = &block[index];
                 segments.push(segment);
                 position = segment.start;
             }
@@ -250,7 +254,7 @@ impl GuardWindow {
                     .values_mut()
                     .for_each(|segment| drop(segment.index.take()));
             }
-            let segments = Arc::new(segments);
+            let segments = Arc::from_iter(segments);
             if let Some(index) = &mut self.index {
                 index.insert_latest_block(height, &segments);
             }
@@ -298,7 +302,7 @@ impl GuardWindow {
                 segment.references = reader.read_list("reference count", MAX_BLOCK_TRANSFERS)?;
                 segments.insert(signer, segment);
             }
-            window.blocks.insert_mut(height, Arc::new(segments));
+            window.blocks.insert_mut(height, Arc::from_iter(segments));
         }
         window.build_index(rules);
         Ok(window)
@@ -319,9 +323,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bytes per entry")]
     fn window_of_blocks_with_one_entry_takes_under_400_bytes_per_entry() {
-        const BLOCK_COUNT: u64 = 100_000;
+        // The process is shared, so the window must be large beside the memory of other tests.
+        const BLOCK_COUNT: u64 = 1_000_000;
         let reference = format!("{:032}", 1).parse().unwrap();
         let (mut window, initial_bytes) = (GuardWindow::default(), read_resident_bytes());
         for height in (1..=BLOCK_COUNT).map(Height) {
