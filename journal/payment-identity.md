@@ -128,7 +128,7 @@ Several double payments had been listed as limits. Each was examined for two his
 |---|---|
 | A dated copy after the window | Refused. An equal registration counts at any age, and a row is compared with the year from its date. A gap after that date needs `--allow-duplicate`. |
 | An undated copy after the window | A limit. January's payroll, sent again in February, has the bytes and the chain of February's equal payroll. |
-| A run with changed references | Refused in the window. The registration's `original_reference` is a hash of the run tag and the sorted accounts and amounts. Comparing settled rows instead would miss a run with rejected rows or rows in flight. It costs `--allow-duplicate` for two equal invoices that are each a whole file. Runs of release 0.5.0, and of protocol versions below 5, have no such hash. |
+| A run with changed references | Refused in the window. The registration's `original_reference` is a hash of the run tag and the sorted accounts and amounts, followed by the run's latest date. Comparing settled rows instead would miss a run with rejected rows or rows in flight. It costs `--allow-duplicate` for two equal invoices that are each a whole file. Runs of release 0.5.0, and of protocol versions below 5, have no such hash. |
 | One changed reference among other rows | A limit. It equals a second invoice of that amount. |
 | An equal payroll with an unfinished run's ID | Refused after the window, unless `--resume-old-run` is given, or references or dates show that it is the same file. |
 | A single transfer without a reference | Refused. The record lacks those, so the run reads the feed, from the latest blocks back. At 25,000 transfers per second the window has 10^10 entries, so it stops after 32 pages, and warns. A complete check needs them in the record. |

@@ -1779,7 +1779,6 @@ def parse_reference(text: str) -> uuid.UUID:
     """Return the UUID that `text` spells or derives (docs/participants/payment-files.md)."""
     parts = (normalize_number(part.strip()) for part in text.split("\x1f"))
     text = "\x1f".join(parts)
-    text = re.sub(r"\A([0-9]{32})\.0\Z", r"\1", text)
     hyphenated = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
     if re.fullmatch(rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{hyphenated}|\{{{hyphenated}\}}", text):
         return uuid.UUID(text)

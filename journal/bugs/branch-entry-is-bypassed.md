@@ -6,6 +6,6 @@
 
 **Cause.** The branch is joined only with the agent's first ID.
 
-**Open.** No fix was tried.
+**Fix.** The branch is joined with each of the agent's IDs.
 
-**Expected failure.** `clearing_id_does_not_bypass_the_entry_of_a_branch`.
+**Test.** `clearing_id_does_not_bypass_the_entry_of_a_branch`.

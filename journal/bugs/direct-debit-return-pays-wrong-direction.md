@@ -6,6 +6,6 @@
 
 **Cause.** `OrgnlMsgNmId` is not read, so `InstgAgt` is always the payer.
 
-**Open.** No fix was tried.
+**Fix.** A return is refused if `OrgnlMsgNmId` names a direct debit, or `OrgnlTxRef` has the elements of one. Without either, it equals the return of a credit transfer.
 
-**Expected failure.** `refuses_the_return_of_a_direct_debit`.
+**Test.** `refuses_the_return_of_a_direct_debit`.

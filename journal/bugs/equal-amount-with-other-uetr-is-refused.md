@@ -6,6 +6,6 @@
 
 **Cause.** The rule for changed references compares only the accounts and amounts of a run.
 
-**Open.** No fix was tried.
+**Fix.** That rule ignores transactions with a UETR, which no spreadsheet has changed.
 
-**Expected failure.** `pays_two_messages_with_different_uetrs_and_an_equal_amount`.
+**Test.** `pays_two_messages_with_different_uetrs_and_an_equal_amount`.

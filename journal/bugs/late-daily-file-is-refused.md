@@ -6,6 +6,8 @@
 
 **Cause.** A dated row matches every payment after its date, even one whose own row had an earlier date.
 
-**Open.** No fix was tried.
+**Fix.** A registration states the latest date of its rows, in the last four bytes of its `original_reference`. Beyond the window, a row ignores the payments of runs that have only earlier dates.
 
-**Expected failure.** `pays_daily_files_that_are_each_a_day_late`.
+**Limit.** A run of release 0.5.0, under a protocol version below 5, or with an undated row states no date. The file after such a late run needs `--allow-duplicate`.
+
+**Tests.** `pays_daily_files_that_are_each_a_day_late`, `pays_the_next_date_after_a_late_run_but_no_date_twice`.

@@ -6,6 +6,6 @@
 
 **Cause.** Parts are checked only for the errors of spreadsheets, and that check needs a final `!` or `?`.
 
-**Open.** No fix was tried.
+**Fix.** Parts are checked for markers, except zero, Booleans and codes of two letters. The check of errors counts characters, and knows those of Access.
 
-**Expected failure.** `refuses_the_marker_of_a_missing_value_as_a_reference_part`.
+**Tests.** `refuses_the_marker_of_a_missing_value_as_a_reference_part`, `refuses_markers_of_missing_values_as_references`.

@@ -6,4 +6,6 @@
 
 **Cause.** The marker is refused before any lookup, and the error does not say to remove the paid rows.
 
-**Open.** No fix was tried, and it has no test.
+**Fix.** A marker, misread UTF-8 or a rounded part in a reference refuses only an unregistered run, so a registered one resumes. The error says to remove paid rows.
+
+**Test.** `resumes_a_registered_run_with_a_placeholder_but_starts_none`.

@@ -133,7 +133,7 @@ class AgreementTests(unittest.TestCase):
     def test_verifiers_derive_the_same_reference_from_text(self):
         uuid_text = "8a562c67-ca16-48ba-b074-65581be6f001"
         spellings = {
-            "000" + "12345678" * 4: ["12345678" * 4, "12345678" * 4 + ".0"],
+            "000" + "12345678" * 4: ["12345678" * 4],
             "008\x1f01": ["8\x1f1"],
             "007": ["7.0", " 7 "],
             "M\u00fcller-1": ["Mu\u0308ller-1"],

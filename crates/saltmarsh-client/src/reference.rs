@@ -1,5 +1,7 @@
 //! References from text, such as an ISO 20022 `EndToEndId`.
 
+use std::borrow::Cow;
+
 use saltmarsh_types::Reference;
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
@@ -15,15 +17,7 @@ pub fn parse_reference(text: &str) -> Reference {
         return Reference(Uuid::nil());
     }
     let text = normalize_number(text);
-    let uuid_text = strip_final_zero(text).unwrap_or(text);
-    Uuid::try_parse(uuid_text).map_or_else(|_| derive_reference(text), Reference)
-}
-
-/// Returns the digits of `text` if it is a number of 32 digits with a final `.0`, which
-/// [`normalize_number`] keeps.
-fn strip_final_zero(text: &str) -> Option<&str> {
-    (text.strip_suffix(".0"))
-        .filter(|digits| digits.len() == 32 && digits.bytes().all(|byte| byte.is_ascii_digit()))
+    Uuid::try_parse(text).map_or_else(|_| derive_reference(text), Reference)
 }
 
 /// Whether `text` stands for the absence of a reference, as in ISO 20022.
@@ -32,13 +26,17 @@ pub fn is_placeholder_reference(text: &str) -> bool {
 }
 
 fn derive_reference(text: &str) -> Reference {
-    let text: String = text.nfkc().collect();
+    // NFKC is slow, and leaves ASCII unchanged.
+    let text = match text.is_ascii() {
+        true => Cow::from(text),
+        false => text.nfkc().collect(),
+    };
     let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
     Reference(Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid())
 }
 
-/// If `reference` spells a number of 32 digits, returns those that earlier releases derived from that
-/// number: up to 0.5.0 with a final `.0`, and in the SDKs of 0.3.0 with leading zeros.
+/// If `reference` spells a number of 32 digits, returns those that are derived from other spellings of
+/// that number: with a final `.0`, and in the SDKs of 0.3.0 with leading zeros.
 pub(crate) fn list_former_references(reference: Reference) -> Vec<Reference> {
     let mut buffer = Uuid::encode_buffer();
     let text = reference.0.simple().encode_lower(&mut buffer);
@@ -73,6 +71,10 @@ mod tests {
             (UUID, UUID),
             ("{8A562C67-CA16-48BA-B074-65581BE6F001}", UUID),
             ("8a562c67ca1648bab07465581be6f001", UUID),
+            (
+                "02020202020202020202020202020202.0",
+                "f5047c7a-834b-828b-a267-62125bb2f066",
+            ),
             ("E2E-0001", "bf79ccc0-1b19-8137-96db-96b7d40542a0"),
         ] {
             assert_eq!(parse_reference(text).to_string(), expected, "{text}");

@@ -14,6 +14,7 @@ use crate::input::PaymentFile;
 use crate::rows::REFERENCES_PER_LOOKUP;
 
 /// Returns the index of each of `candidates` that such a payment of any age has paid, and that payment.
+/// Results lack the roles of their columns, so for their rows it returns any equal one, which can be another invoice.
 pub async fn find_corrected_payments(
     outbox: &Outbox,
     status: &RecordStatus,
@@ -37,6 +38,7 @@ pub async fn find_corrected_payments(
     let references = std::mem::take(&mut *references.lock());
 
     let (mut settlements, mut former_payees) = (HashMap::new(), HashMap::<_, HashSet<_>>::new());
+    let mut latest_settlements = HashMap::new();
     for chunk in references.chunks(REFERENCES_PER_LOOKUP) {
         for attempts in outbox.list_attempts(status, chunk).await? {
             let Some(settlement) = attempts.iter().find(|found| found.is_settled()) else {
@@ -47,6 +49,10 @@ pub async fn find_corrected_payments(
                 .iter()
                 .filter(|found| found.payment.payee != content.payee)
             {
+                let latest = latest_settlements.entry(content).or_insert(*settlement);
+                if latest.timestamp_ms() < settlement.timestamp_ms() {
+                    *latest = *settlement;
+                }
                 settlements.insert((reference, content), *settlement);
                 former_payees
                     .entry(content)
@@ -57,6 +63,9 @@ pub async fn find_corrected_payments(
     }
     let matches = candidates.iter().filter_map(|candidate| {
         let (row_index, content) = (candidate.row_index, candidate.build_payment().content());
+        if file.is_from_results {
+            return Some((row_index, *latest_settlements.get(&content)?));
+        }
         let settlement = former_payees.get(&content)?.iter().find_map(|&payee| {
             settlements.get(&(file.derive_payee_reference(row_index, payee), content))
         })?;

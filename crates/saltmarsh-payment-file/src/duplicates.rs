@@ -33,8 +33,8 @@ pub struct Candidate<'a> {
     pub reference: &'a Reference,
     /// Whether the run that has derived the reference has attempted this payment.
     pub is_rejected_in_source: bool,
-    /// Whether the row is copied from results, and its reference was attempted with another payee. An
-    /// export can have paid it to the new payee, under a reference that includes that account.
+    /// Whether the row is copied from results, and either its reference or that of an equal payment was
+    /// attempted with another payee. References that include the payee then differ for one invoice.
     pub has_corrected_payee: bool,
     pub has_attempts: bool,
 }
@@ -60,6 +60,11 @@ impl Candidate<'_> {
         !self.has_attempts && (!self.has_own_reference() || self.find_source().is_none())
     }
 
+    /// Whether its reference is the UETR of a message, which no spreadsheet has changed.
+    pub fn has_uetr(&self) -> bool {
+        self.has_own_reference() && self.row.transfer.options.message_digest.is_some()
+    }
+
     fn build_query(&self) -> ContentQuery {
         ContentQuery {
             content: self.build_payment().content(),
@@ -81,21 +86,44 @@ pub struct DuplicateSearch {
     /// The start of the window for a row with an own reference.
     pub referenced_start_ms: u64,
     pub unreferenced_start_ms: u64,
+    /// The start of the window for a row with [`Candidate::has_corrected_payee`], if that is earlier.
+    pub corrected_start_ms: u64,
+    /// By run tag: the latest execution date of that run's rows.
+    pub latest_dates: Arc<HashMap<BatchTag, u64>>,
 }
 
 impl DuplicateSearch {
     pub fn get_start_ms(&self, candidate: &Candidate) -> u64 {
         match candidate.has_own_reference() {
+            _ if candidate.has_corrected_payee => {
+                self.referenced_start_ms.min(self.corrected_start_ms)
+            }
             true => self.referenced_start_ms,
             false => self.unreferenced_start_ms,
         }
     }
 
+    /// Returns a time before which [`Self::covers_time`] holds for none of `candidates`.
+    pub fn compute_min_time_ms(&self, candidates: &[Candidate]) -> u64 {
+        let times = candidates.iter().map(|candidate| {
+            (find_date_ms(candidate.row).unwrap_or(u64::MAX)).min(self.get_start_ms(candidate))
+        });
+        times.fold(self.referenced_start_ms, u64::min)
+    }
+
+    /// Whether `timestamp_ms` is in the window of `candidate`, or follows its date.
+    pub fn covers_time(&self, candidate: &Candidate, timestamp_ms: u64) -> bool {
+        let delay_ms =
+            find_date_ms(candidate.row).and_then(|date_ms| timestamp_ms.checked_sub(date_ms));
+        timestamp_ms >= self.get_start_ms(candidate)
+            || delay_ms.is_some_and(|delay_ms| delay_ms <= MAX_PAYMENT_DELAY_MS)
+    }
+
     /// Returns, by row index, the latest payment that has a candidate's payer, payee and amount, if it is
     /// in its window or follows its date. It omits the payments that are known to be other ones: both references were chosen by the
-    /// user, or one run lists both as rows.
+    /// user, one run lists both as rows, or the payment precedes the window and its run has only earlier dates.
     ///
-    /// Equal prefixes do not show the latter. If a restart reverses a registration, its file can be
+    /// Equal prefixes do not show that one run lists both. If a restart reverses a registration, its file can be
     /// edited, which gives a row another derived reference than it had in its results.
     pub async fn find_equal_payments(
         &self,
@@ -126,21 +154,48 @@ impl DuplicateSearch {
             let dates = group
                 .iter()
                 .filter_map(|candidate| find_date_ms(candidate.row));
-            let payments = outbox
-                .find_equal_payments(
-                    status,
-                    queries.collect(),
-                    dates.fold(start_ms, u64::min),
-                    is_match,
-                )
+            let min_time_ms = dates.fold(start_ms, u64::min);
+            let mut payments = outbox
+                .find_equal_payments(status, queries.collect(), min_time_ms, is_match.clone())
                 .await?;
+            if payments.is_empty() {
+                continue;
+            }
+            // A late payment of an earlier date can hide the row's own one, so the search is repeated without it.
+            let (mut row_dates, mut queries) = (HashMap::new(), Vec::new());
+            for candidate in &group {
+                let query = candidate.build_query();
+                if (payments.get(&query)).is_some_and(|found| found.timestamp_ms() < start_ms) {
+                    let date_ms = row_dates.entry(query.content).or_insert(u64::MAX);
+                    if find_date_ms(candidate.row).is_some() {
+                        *date_ms = candidate.row.execution_time.earliest_ms.min(*date_ms);
+                    }
+                    queries.push(query);
+                }
+            }
+            let latest_dates = self.latest_dates.clone();
+            let has_earlier_date = move |found: &PaymentReceipt| {
+                (latest_dates.get(&found.batch_tag()))
+                    .is_some_and(|date_ms| Some(date_ms) < row_dates.get(&found.payment.content()))
+            };
+            queries.retain(|query| has_earlier_date(&payments[query]));
+            if !queries.is_empty() {
+                for query in &queries {
+                    payments.remove(query);
+                }
+                let is_match =
+                    move |found: &PaymentReceipt| is_match(found) && !has_earlier_date(found);
+                let queries = queries.into_iter().collect();
+                payments.extend(
+                    outbox
+                        .find_equal_payments(status, queries, min_time_ms, is_match)
+                        .await?,
+                );
+            }
             matches.extend(group.iter().filter_map(|candidate| {
                 let found = payments.get(&candidate.build_query())?;
-                let delay_ms = find_date_ms(candidate.row)
-                    .and_then(|date_ms| found.timestamp_ms().checked_sub(date_ms));
-                (found.timestamp_ms() >= start_ms
-                    || delay_ms.is_some_and(|delay_ms| delay_ms <= MAX_PAYMENT_DELAY_MS))
-                .then_some((candidate.row_index, *found))
+                (self.covers_time(candidate, found.timestamp_ms()))
+                    .then_some((candidate.row_index, *found))
             }));
         }
         matches.sort_unstable_by_key(|(row_index, _)| *row_index);

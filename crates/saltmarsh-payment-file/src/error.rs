@@ -90,6 +90,9 @@ pub enum RunError {
     /// Each line number, with the reason why the outbox refuses its reference.
     #[error("release 0.1.0 or 0.2.0 may have paid the references of {} rows", .0.len())]
     LegacyReferences(Vec<(usize, String)>),
+    /// Each line number, with the defect of its reference.
+    #[error("some rows are invalid, because their references do not identify one payment")]
+    InvalidReferences(Vec<(usize, String)>),
     #[error("other commands keep attempting the references of some rows")]
     Contention,
     #[error(transparent)]
@@ -106,6 +109,7 @@ impl RunError {
         let other_errors = match self {
             Self::LegacyPayments(errors)
             | Self::LegacyReferences(errors)
+            | Self::InvalidReferences(errors)
             | Self::EqualTransfers { errors, .. } => &errors[..],
             _ => &[],
         };

@@ -12,6 +12,7 @@ use saltmarsh_types::{AccountId, Digest, NetworkId, ParticipantId, Reference};
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
+use crate::duplicates::find_date_ms;
 use crate::input::{MAX_ROWS, Row, is_absent_reference, normalize_reference};
 
 const MAX_RUN_ID_BYTES: usize = 200;
@@ -46,10 +47,22 @@ pub fn compute_digest_tag(run_tag: BatchTag, payments_digest: &Digest) -> BatchT
     ))
 }
 
-/// Returns the `original_reference` of the registration that binds `run_tag` to `contents_digest`.
-pub fn compute_contents_reference(run_tag: BatchTag, contents_digest: &Digest) -> Reference {
+/// Returns the `original_reference` of the registration that binds `run_tag` to `contents_digest`. It
+/// ends with [`RunIdentity::latest_date_s`].
+pub fn compute_contents_reference(
+    run_tag: BatchTag,
+    contents_digest: &Digest,
+    latest_date_s: u32,
+) -> Reference {
     let digest = hash_parts(&[b"SM6:RUNC", &run_tag.0, &contents_digest.0]);
-    Reference(Builder::from_custom_bytes(truncate_bytes(&digest.0)).into_uuid())
+    let mut bytes: [u8; 16] = truncate_bytes(&digest.0);
+    bytes[12..].copy_from_slice(&latest_date_s.to_be_bytes());
+    Reference(Builder::from_custom_bytes(bytes).into_uuid())
+}
+
+/// Returns the `latest_date_s` of a result of [`compute_contents_reference`].
+pub fn get_latest_date_s(contents_reference: Reference) -> u32 {
+    contents_reference.0.as_u128() as u32
 }
 
 fn truncate_bytes<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
@@ -119,6 +132,8 @@ pub struct RunIdentity {
     pub payments_digest: Digest,
     /// It covers only the accounts and amounts.
     pub contents_digest: Digest,
+    /// The Unix time of the latest execution date, rounded up, or the maximum if a row has no date.
+    pub latest_date_s: u32,
     /// By row index: the own reference, or else the derived one. All are distinct.
     pub references: Vec<Reference>,
 }
@@ -166,7 +181,10 @@ impl RunIdentity {
             hasher.update(&time.earliest_ms.to_be_bytes());
             hasher.update(&time.latest_ms.to_be_bytes());
         }
+        let dates = rows.iter().map(|row| find_date_ms(row).unwrap_or(u64::MAX));
+        let latest_date_s = dates.max().unwrap_or(u64::MAX).div_ceil(1000);
         Ok(Self {
+            latest_date_s: latest_date_s.try_into().unwrap_or(u32::MAX),
             participant,
             run_id,
             registration_reference,

@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use saltmarsh_client::outbox::{BatchTag, Outbox, OutboxError, PaymentReceipt, RecordStatus};
 use saltmarsh_types::{Digest, Reference};
 
-use crate::identity::{RunIdentity, compute_contents_reference, compute_digest_tag, get_run_tag};
+use crate::identity::{
+    RunIdentity, compute_contents_reference, compute_digest_tag, get_latest_date_s, get_run_tag,
+};
 
 /// All registrations of one participant.
 pub struct Registrations(HashMap<Reference, PaymentReceipt>);
@@ -36,6 +38,19 @@ impl Registrations {
         (self.0.values()).any(|found| get_run_tag(found.payment.reference) == run_tag)
     }
 
+    /// Returns, by run tag, a Unix time in milliseconds that no date of that run's rows exceeds. It omits
+    /// the runs whose registration states none.
+    pub fn list_latest_dates(&self) -> HashMap<BatchTag, u64> {
+        let entries = self.0.values().filter_map(|found| {
+            let date_s = get_latest_date_s(found.payment.options.original_reference?);
+            Some((
+                get_run_tag(found.payment.reference),
+                u64::from(date_s) * 1000,
+            ))
+        });
+        entries.collect()
+    }
+
     /// Returns the latest registration of `payments_digest` since `min_timestamp_ms`. If the run has
     /// its `own` one, only earlier ones count, so that the first of two equal runs proceeds.
     pub fn find_equal_run(
@@ -58,8 +73,11 @@ impl Registrations {
         min_timestamp_ms: u64,
     ) -> Option<&PaymentReceipt> {
         self.find_earlier_run(own, min_timestamp_ms, |found, run_tag| {
-            let reference = compute_contents_reference(run_tag, &identity.contents_digest);
-            found.payment.options.original_reference == Some(reference)
+            let has_contents = |reference| {
+                let date_s = get_latest_date_s(reference);
+                reference == compute_contents_reference(run_tag, &identity.contents_digest, date_s)
+            };
+            (found.payment.options.original_reference).is_some_and(has_contents)
                 && found.batch_tag() != compute_digest_tag(run_tag, &identity.payments_digest)
         })
     }

@@ -30,6 +30,8 @@ pub struct Rows<'a> {
     rejected_source_rows: HashSet<usize>,
     /// Likewise for [`Candidate::has_corrected_payee`].
     corrected_rows: HashSet<usize>,
+    /// The time from which a payment under another reference can have paid one of `corrected_rows`.
+    pub corrected_start_ms: u64,
 }
 
 impl<'a> Rows<'a> {
@@ -41,6 +43,7 @@ impl<'a> Rows<'a> {
             retried_batch_ids: HashMap::new(),
             rejected_source_rows: HashSet::new(),
             corrected_rows: HashSet::new(),
+            corrected_start_ms: u64::MAX,
         }
     }
 
@@ -120,22 +123,36 @@ impl<'a> Rows<'a> {
                 if state.is_open() && attempts.iter().any(is_by_source) {
                     self.rejected_source_rows.insert(row_index);
                 }
-                let has_other_payee = |found: &PaymentReceipt| found.payment.payee != payment.payee;
-                if self.file.is_from_results && attempts.iter().any(has_other_payee) {
-                    self.corrected_rows.insert(row_index);
+                for found in attempts
+                    .iter()
+                    .filter(|found| found.payment.payee != payment.payee)
+                {
+                    if self.file.is_from_results {
+                        self.add_corrected_row(row_index, found);
+                    }
                 }
             }
         }
-        if self.file.has_references_per_payee() {
+        if self.file.has_references_per_payee() || self.file.has_reference_payees {
             let candidates = self.list_candidates();
             for (row_index, found) in
                 find_corrected_payments(outbox, status, self.file, &candidates).await?
             {
-                self.allocate_states();
-                self.states[row_index] = RowState::Duplicate(get_settlement(&found));
+                if self.file.is_from_results {
+                    self.add_corrected_row(row_index, &found);
+                } else {
+                    self.allocate_states();
+                    self.states[row_index] = RowState::Duplicate(get_settlement(&found));
+                }
             }
         }
         Ok(has_attempts)
+    }
+
+    /// Makes the duplicate check compare the row with all equal payments from `first_payment` on.
+    fn add_corrected_row(&mut self, row_index: usize, first_payment: &PaymentReceipt) {
+        self.corrected_rows.insert(row_index);
+        self.corrected_start_ms = self.corrected_start_ms.min(first_payment.timestamp_ms());
     }
 
     /// Returns whether every row is final now. Otherwise the open rows need another update.

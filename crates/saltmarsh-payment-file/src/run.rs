@@ -145,6 +145,11 @@ impl<'a> Run<'a> {
                 return Err(RunError::RunIdCollision);
             }
             None if has_attempts => return Err(RunError::PrunedRun),
+            None if !self.rows.file.reference_errors.is_empty() => {
+                return Err(RunError::InvalidReferences(
+                    self.rows.file.reference_errors.clone(),
+                ));
+            }
             None => {}
         }
         let counts = self.count_rows();
@@ -159,7 +164,7 @@ impl<'a> Run<'a> {
         // It comes first, because the results of the next refusal would show a paid row as `unsent`.
         self.check_duplicates(&status, &registrations).await?;
         if is_first_check {
-            self.check_start(&status).await?;
+            self.check_start(&status, &registrations).await?;
         }
         match !self.is_registered() && counts.has_used_references(self.options.skip_duplicates) {
             true => Err(RunError::UsedReferences),
@@ -194,8 +199,11 @@ impl<'a> Run<'a> {
         let chain = client.sync_transitions().await.map_err(OutboxError::from)?;
         let has_options = chain.latest_validator_set().protocol_version() >= ProtocolVersion::V5;
         let identity = &self.rows.identity;
-        let contents_reference =
-            compute_contents_reference(identity.run_tag(), &identity.contents_digest);
+        let contents_reference = compute_contents_reference(
+            identity.run_tag(),
+            &identity.contents_digest,
+            identity.latest_date_s,
+        );
         let request = PaymentRequest {
             payment: Payment {
                 reference,
@@ -266,6 +274,28 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// Whether the file lists paid rows again, which can have any age.
+    fn is_cumulative(&self) -> bool {
+        !self.is_registered()
+            && (self.options.skip_duplicates || self.count_rows().duplicate_count > 0)
+    }
+
+    fn build_search(
+        &self,
+        status: &RecordStatus,
+        registrations: &Registrations,
+    ) -> DuplicateSearch {
+        let start_ms = self.compute_window_start_ms(status);
+        DuplicateSearch {
+            run_tag: self.rows.identity.run_tag(),
+            duplicate_references: self.rows.list_derived_duplicates().into(),
+            referenced_start_ms: start_ms,
+            unreferenced_start_ms: if self.is_cumulative() { 0 } else { start_ms },
+            corrected_start_ms: self.rows.corrected_start_ms,
+            latest_dates: registrations.list_latest_dates().into(),
+        }
+    }
+
     async fn check_duplicates(
         &self,
         status: &RecordStatus,
@@ -286,22 +316,14 @@ impl<'a> Run<'a> {
         if candidates.is_empty() || allow_duplicate {
             return Ok(());
         }
-        let start_ms = self.compute_window_start_ms(status);
-        // The paid rows that such a file lists again can have any age.
-        let is_cumulative = !self.is_registered()
-            && (self.options.skip_duplicates || self.count_rows().duplicate_count > 0);
-        let search = DuplicateSearch {
-            run_tag: self.rows.identity.run_tag(),
-            duplicate_references: self.rows.list_derived_duplicates().into(),
-            referenced_start_ms: start_ms,
-            unreferenced_start_ms: if is_cumulative { 0 } else { start_ms },
-        };
+        let search = self.build_search(status, registrations);
+        let start_ms = search.referenced_start_ms;
         let mut matches = (search.find_equal_payments(self.outbox, status, &candidates)).await?;
         if !matches.is_empty() {
             for (index, _) in &mut matches {
                 *index = self.rows.file.rows[*index].line_number;
             }
-            let remedy = match (self.is_registered(), is_cumulative) {
+            let remedy = match (self.is_registered(), self.is_cumulative()) {
                 (true, _) => DuplicateRemedy::CopyRows,
                 (false, true) => DuplicateRemedy::RemoveUnreferencedRows,
                 (false, false) => DuplicateRemedy::RemoveRows,
@@ -326,16 +348,14 @@ impl<'a> Run<'a> {
         }
         if let Some(found) = registrations.find_similar_run(&self.rows.identity, own, start_ms)
             && !file.is_from_results
-            && candidates.iter().any(Candidate::is_new)
+            && candidates.iter().any(|row| row.is_new() && !row.has_uetr())
         {
             return Err(RunError::SimilarRun {
                 run_tag: get_run_tag(found.payment.reference),
                 timestamp_ms: found.timestamp_ms(),
             });
         }
-        let start_times = candidates.iter().map(|row| search.get_start_ms(row));
-        let dates = (candidates.iter()).filter_map(|candidate| find_date_ms(candidate.row));
-        let start_ms = start_times.chain(dates).fold(start_ms, u64::min);
+        let start_ms = search.compute_min_time_ms(&candidates);
         match status.gap_end {
             Some(gap_end)
                 if !is_block_before(self.participant.client(), gap_end, start_ms).await =>
@@ -346,21 +366,23 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Fails if a transfer without a reference since `start_ms` equals one of `candidates`. Returns
+    /// Fails if a transfer without a reference that `search` covers equals one of `candidates`. Returns
     /// [`Self::unchecked_height`].
     async fn check_transfers(
         &self,
         candidates: &[Candidate<'_>],
-        start_ms: u64,
+        search: &DuplicateSearch,
         end_height: Height,
     ) -> Result<Option<Height>> {
+        let start_ms = search.compute_min_time_ms(candidates);
         let transfers =
             UnreferencedTransfers::load(self.participant, candidates, start_ms, end_height).await;
         let transfers = transfers.map_err(OutboxError::from)?;
         let errors = Vec::from_iter(candidates.iter().filter_map(|candidate| {
             let entry = transfers
                 .entries
-                .get(&candidate.build_payment().content())?;
+                .get(&candidate.build_payment().content())
+                .filter(|entry| search.covers_time(candidate, entry.timestamp_ms))?;
             let (batch_id, time) = (entry.batch_id, format_timestamp(entry.timestamp_ms));
             let message = format!("batch {batch_id} paid its payer, payee and amount at {time}");
             Some((candidate.row.line_number, message))
@@ -383,15 +405,19 @@ impl<'a> Run<'a> {
     }
 
     /// The checks that only precede an invocation's first batch, if it has open rows.
-    async fn check_start(&mut self, status: &RecordStatus) -> Result<()> {
+    async fn check_start(
+        &mut self,
+        status: &RecordStatus,
+        registrations: &Registrations,
+    ) -> Result<()> {
         let candidates = self.rows.list_candidates();
         if candidates.is_empty() {
             return Ok(());
         }
         if !self.options.allow_duplicate {
-            let start_ms = self.compute_window_start_ms(status);
+            let search = self.build_search(status, registrations);
             self.unchecked_height = self
-                .check_transfers(&candidates, start_ms, status.height)
+                .check_transfers(&candidates, &search, status.height)
                 .await?;
         }
         // The next payroll can come once the window has passed, and only these values would differ in it.

@@ -21,6 +21,7 @@ const RANGE_GROWTH_FACTOR: u64 = 8;
 
 #[derive(Default)]
 pub struct UnreferencedTransfers {
+    /// The latest one with each content.
     pub entries: HashMap<PaymentContent, FeedEntry>,
     /// The transfers of the window up to this height are pruned, or beyond [`MAX_PAGE_COUNT`].
     pub unread_height: Option<Height>,
@@ -55,7 +56,7 @@ impl UnreferencedTransfers {
         });
         let mut transfers = Self::default();
         for scan in try_join_all(scans).await? {
-            transfers.entries.extend(scan.entries);
+            transfers.add_entries(scan.entries.into_values().collect(), start_ms);
             transfers.unread_height = transfers.unread_height.max(scan.unread_height);
         }
         Ok(transfers)
@@ -108,7 +109,11 @@ impl UnreferencedTransfers {
                 amount: entry.amount,
             };
             let is_payment = entry.outcome.is_settled() && entry.amount > 0;
-            if is_payment && entry.reference.is_none() && entry.timestamp_ms >= start_ms {
+            if is_payment
+                && entry.reference.is_none()
+                && entry.timestamp_ms
+                    >= (self.entries.get(&content)).map_or(start_ms, |other| other.timestamp_ms)
+            {
                 self.entries.insert(content, entry);
             }
         }

@@ -8,7 +8,7 @@ use saltmarsh_types::Reference;
 
 use super::layout::{check_child, check_children, check_code};
 use super::repetitions::RepetitionChecker;
-use super::transaction::{ID_COLUMNS, TransactionParser, list_ids};
+use super::transaction::{ID_COLUMNS, TransactionParser, check_original_message, list_ids};
 use super::xml::{Element, Start, XmlReader};
 
 /// The bound on the elements of `GrpHdr` and of one `PmtInf`, which each transaction searches.
@@ -70,7 +70,7 @@ impl<'a, ReportError: FnMut(usize, anyhow::Error)> BodyParser<'a, ReportError> {
                 (name, _) => {
                     ensure!(name != "GrpHdr", "the message has more than one GrpHdr");
                     check_child(layout.body_name, name, layout.body_children, mapping)?;
-                    reader.read_subtree(start.element)?;
+                    check_original_message(&reader.read_subtree(start.element)?)?;
                 }
             }
         }

@@ -109,8 +109,11 @@ impl Party<'_> {
             "BrnchId/PstlAdr/TwnNm",
         ];
         if let Some(branch) = find_first_text(self.own_agent, &branch_paths)? {
-            let agent = prefixes[0].strip_suffix('/').unwrap_or_default();
-            prefixes.insert(0, format!("{agent};branch={branch}/"));
+            let branch_prefixes = Vec::from_iter(prefixes.iter().map(|prefix| {
+                let agent = prefix.strip_suffix('/').unwrap_or_default();
+                format!("{agent};branch={branch}/")
+            }));
+            prefixes.splice(0..0, branch_prefixes);
         }
         let mut qualified_id = id.to_owned();
         for (name, paths, default) in [

@@ -19,6 +19,10 @@ pub const ID_COLUMNS: [(&str, [&str; 2]); 3] = [
     ("transaction_id", ["PmtId/TxId", "OrgnlTxId"]),
 ];
 
+/// In lower case, without punctuation.
+const DIRECT_DEBIT_NAMES: [&str; 6] = ["pacs003", "pacs010", "pain008", "mt104", "mt107", "mt204"];
+const DIRECT_DEBIT_REASON: &str = "so this returns a direct debit and credits its sender; only returns of credit transfers are paid";
+
 pub struct TransactionParser<'a> {
     pub layout: &'static Layout,
     pub format: AmountFormat<'a>,
@@ -39,6 +43,12 @@ impl TransactionParser<'_> {
             transaction.find_element("Amt/EqvtAmt")?.is_none(),
             "Amt has EqvtAmt, but the network converts no currency"
         );
+        if let Some(group) = transaction.find_element("OrgnlGrpInf")? {
+            check_original_message(group)?;
+        }
+        if let Some(original) = transaction.find_element("OrgnlTxRef")? {
+            check_original_transaction(original)?;
+        }
         let amount = self.parse_amount(transaction.get_element(layout.amount_path)?)?;
         if let Some(ids) = transaction.find_element("PmtId")? {
             check_children(ids, PAYMENT_ID_CHILDREN, mapping)?;
@@ -183,6 +193,38 @@ impl TransactionParser<'_> {
         (self.format.parse_amount(&format!("0{integer}.{fraction}0")))
             .map_err(|reason| anyhow!("{name} {text:?} {reason}"))
     }
+}
+
+/// Fails if `group`, the `OrgnlGrpInf` of a return, names a message of direct debits.
+pub fn check_original_message(group: &Element) -> Result<()> {
+    let name = group.find_text("OrgnlMsgNmId")?.unwrap_or_default();
+    let key =
+        (name.to_ascii_lowercase()).replace(|character: char| !character.is_alphanumeric(), "");
+    ensure!(
+        !DIRECT_DEBIT_NAMES.iter().any(|other| key.contains(other)),
+        "OrgnlMsgNmId is {name:?}, {DIRECT_DEBIT_REASON}"
+    );
+    Ok(())
+}
+
+/// Fails if `original`, the `OrgnlTxRef` of a return, describes a direct debit.
+fn check_original_transaction(original: &Element) -> Result<()> {
+    for path in [
+        "ReqdColltnDt",
+        "CdtrSchmeId",
+        "MndtRltdInf/MndtId",
+        "MndtRltdInf/DrctDbtMndt",
+    ] {
+        ensure!(
+            original.find_element(path)?.is_none(),
+            "OrgnlTxRef has {path}, {DIRECT_DEBIT_REASON}"
+        );
+    }
+    ensure!(
+        original.find_text("PmtMtd")? != Some("DD"),
+        "OrgnlTxRef/PmtMtd is DD, {DIRECT_DEBIT_REASON}"
+    );
+    Ok(())
 }
 
 fn parse_date(element: &Element, ledger: &LedgerFacts) -> Result<TimeRange> {

@@ -43,9 +43,24 @@ impl EncodingChecker {
             true => self.encoding,
             false => WINDOWS_1252,
         };
-        let (bytes, _, has_unmappable_characters) = encoding.encode(row_text);
+        let decode_again = |text: &str| {
+            let (bytes, _, has_unmappable_characters) = encoding.encode(text);
+            String::from_utf8(bytes.into_owned())
+                .ok()
+                .filter(|_| !has_unmappable_characters)
+        };
+        // Valid text such as `TVÅ–1` can spell one foreign character, so that needs the whole row.
+        let is_plausible = |text: String| {
+            text.chars()
+                .filter(|character| !character.is_ascii())
+                .count()
+                > 1
+                || !encoding.encode(&text).2
+        };
         ensure!(
-            !self.is_also_utf_8 && (has_unmappable_characters || str::from_utf8(&bytes).is_err()),
+            !self.is_also_utf_8
+                && decode_again(row_text).is_none()
+                && !decode_again(field).is_some_and(is_plausible),
             "{field:?} can be UTF-8 that was read in another encoding, which would make it another identifier; \
              the file was read as {}. Export it in the encoding of the mapping, or correct that setting. \
              If earlier files were paid with this spelling, also remove their rows",

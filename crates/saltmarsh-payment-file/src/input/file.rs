@@ -28,6 +28,11 @@ pub struct PaymentFile {
     /// The names of the columns that are copied to the results.
     pub source_names: Vec<String>,
     pub is_from_results: bool,
+    /// Line numbers, with the reason why a new run must not use their references. A run that release
+    /// 0.5.0 has registered with them can continue, because its file cannot be edited.
+    pub(crate) reference_errors: Vec<(usize, String)>,
+    /// Whether the file is results whose references include a payee.
+    pub(crate) has_reference_payees: bool,
     /// With `references_per_payee`, the source fields that precede the payee in a reference's text.
     reference_text_indexes: Vec<usize>,
     /// Whether the input itself proves that it is complete.
@@ -57,6 +62,8 @@ impl PaymentFile {
             has_own_total: true,
             reference_text_indexes: Vec::new(),
             is_from_results: false,
+            reference_errors: Vec::new(),
+            has_reference_payees: false,
             truncation: None,
             source_fields: StringRecord::new(),
             skipped_fields: StringRecord::new(),
@@ -92,6 +99,7 @@ impl PaymentFile {
             has_own_total: false,
             reference_text_indexes: text_indexes.filter_map(find_source_index).collect(),
             is_from_results: mapping.is_from_results,
+            has_reference_payees: columns.roles.contains(&Role::ReferencePayee),
             ..Self::new_complete(source_names, format)
         }
     }

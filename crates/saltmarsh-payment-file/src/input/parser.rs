@@ -98,6 +98,7 @@ pub fn parse_payments(
         "the file has no rows to pay below its header"
     );
     parser.title_checker.check_end()?;
+    file.reference_errors = parser.rows.reference_errors;
     file.has_own_total = parser.title_checker.sums.has_total();
     let row_lines = file.compute_line_range();
     for row in &mut file.rows {

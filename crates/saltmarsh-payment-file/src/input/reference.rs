@@ -23,15 +23,29 @@ pub fn is_absent_reference(field: &str) -> bool {
     field.is_empty() || field.eq_ignore_ascii_case(ABSENT_REFERENCE)
 }
 
-/// Whether `field` is what a spreadsheet writes for a failed formula, such as `#N/A` or `#DIV/0!`.
-pub fn is_spreadsheet_error(field: &str) -> bool {
-    match field.strip_prefix('#') {
-        Some(name) => {
-            name.ends_with(['!', '?'])
-                || name.len() <= 3 && !name.contains(|character: char| character.is_ascii_digit())
-        }
-        None => field.starts_with("Err:"),
+/// Whether `field` is what a spreadsheet or a database writes for a failed formula, such as `#N/A`,
+/// `#DIV/0!` or `#Error`.
+fn is_spreadsheet_error(field: &str) -> bool {
+    const NAMES: &str = "ERROR ERRORE ERRO ERREUR FEHLER FOUT DELETED GETTING_DATA";
+    if !field.starts_with('#') {
+        return field.starts_with("Err:");
     }
+    let name = field.trim_matches('#');
+    name.ends_with(['!', '?'])
+        || (name.chars().count() <= 3
+            && !name.contains(|character: char| character.is_ascii_digit()))
+        || (NAMES.split(' ')).any(|other| other.eq_ignore_ascii_case(name))
+}
+
+/// Like [`is_missing_value`], for a part of a reference. That can also be empty, zero, a Boolean or a
+/// code of two letters.
+pub fn is_missing_part(field: &str) -> bool {
+    let is_word = field.len() > 2
+        && field.contains(char::is_alphabetic)
+        && !["TRUE", "FALSE"]
+            .iter()
+            .any(|value| value.eq_ignore_ascii_case(field));
+    is_spreadsheet_error(field) || field == "\\N" || (is_word && is_missing_value(field))
 }
 
 /// Whether `field` is what a program or a user writes instead of an identifier.

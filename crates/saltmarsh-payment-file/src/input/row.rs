@@ -15,12 +15,14 @@ use super::ledger::{LedgerFacts, parse_account_number};
 use super::mapping::{Mapping, Role, contains_value};
 use super::reference::{
     append_part, check_reference, is_absent_reference, is_hyphenated_version_8_uuid,
-    is_missing_value, is_spreadsheet_error, normalize_reference,
+    is_missing_part, is_missing_value, normalize_reference,
 };
 use super::table::Table;
 use super::values::ValueChecker;
 use crate::identity::is_registration_reference;
 use crate::results::unescape_formula;
+
+const MAX_REFERENCE_ERROR_COUNT: usize = 1000;
 
 /// One payment of a file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -40,6 +42,8 @@ pub struct RowParser<'a> {
     has_version_8_references: bool,
     is_from_results: bool,
     reference_lines: HashMap<Reference, u32>,
+    /// See [`super::PaymentFile::reference_errors`].
+    pub reference_errors: Vec<(usize, String)>,
     /// The text and the value of the latest valid date. Most rows repeat it, and parsing is slow.
     latest_date: (String, Option<TimeRange>),
 }
@@ -60,6 +64,7 @@ impl<'a> RowParser<'a> {
             encoding,
             has_version_8_references: mapping.has_version_8_references,
             is_from_results: mapping.is_from_results,
+            reference_errors: Vec::new(),
             latest_date: Default::default(),
             // A table that grows needs its old and its new memory at once.
             reference_lines: HashMap::with_capacity(
@@ -212,8 +217,56 @@ impl<'a> RowParser<'a> {
             .map_err(|reason| anyhow!("amount {text:?} {reason}"))
     }
 
-    /// Returns the row's own reference. A change of its derivation would pay old invoices again.
+    /// Returns the row's own reference, and adds an error of its spelling to `reference_errors`.
     fn parse_reference(&mut self, table: &Table<'_>) -> Result<Option<Reference>> {
+        let reference = self.derive_reference(table);
+        if !matches!(reference, Ok(None))
+            && let Err(error) = self.check_spelling(table)
+        {
+            if reference.is_err() {
+                return Err(error);
+            }
+            if self.reference_errors.len() < MAX_REFERENCE_ERROR_COUNT {
+                (self.reference_errors).push((table.line_number, error.to_string()));
+            }
+        }
+        reference
+    }
+
+    /// Fails if another payment can have the row's reference, or another export can spell it differently.
+    fn check_spelling(&self, table: &Table<'_>) -> Result<()> {
+        let columns = self.columns;
+        for &index in columns.reference_index.iter().chain(&columns.part_indexes) {
+            // Trimming can remove the last byte of a misread character.
+            (self.encoding).check_identifier(
+                table.record.get(index).unwrap_or_default(),
+                table.get_text(),
+            )?;
+            let part = table.get_field(index);
+            let is_placeholder = match Some(index) == columns.reference_index {
+                true => !is_absent_reference(part) && is_missing_value(part),
+                false => is_missing_part(part),
+            };
+            ensure!(
+                !is_placeholder,
+                "{} {part:?} is a placeholder; omit it, or use a unique value. \
+                 That changes the reference, so remove the row if an earlier file has paid it",
+                columns.keys[index]
+            );
+            ensure!(
+                columns.part_indexes.is_empty()
+                    || !part
+                        .strip_suffix(".0")
+                        .is_some_and(|digits| digits.len() == 32 && is_digits(digits)),
+                "{part:?} has 32 digits and a final .0, so it can be rounded, and gives another reference than the number itself; \
+                 export the column as text, and remove the rows that were paid with this spelling"
+            );
+        }
+        Ok(())
+    }
+
+    /// A change of this derivation would pay old invoices again.
+    fn derive_reference(&mut self, table: &Table<'_>) -> Result<Option<Reference>> {
         let columns = self.columns;
         let field = columns
             .reference_index
@@ -233,27 +286,6 @@ impl<'a> RowParser<'a> {
              If it is copied from results, copy its whole row and pass --from-results instead of the mapping. \
              If it is the export's own value, add has_version_8_references = true to the mapping"
         );
-        for &index in columns.reference_index.iter().chain(&columns.part_indexes) {
-            // Trimming can remove the last byte of a misread character.
-            (self.encoding).check_identifier(
-                table.record.get(index).unwrap_or_default(),
-                table.get_text(),
-            )?;
-            let part = table.get_field(index);
-            ensure!(
-                !is_spreadsheet_error(part),
-                "{} {part:?} is a placeholder; omit it, or use a unique value",
-                columns.keys[index]
-            );
-            ensure!(
-                columns.part_indexes.is_empty()
-                    || !part
-                        .strip_suffix(".0")
-                        .is_some_and(|digits| digits.len() == 32 && is_digits(digits)),
-                "{part:?} has 32 digits and a final .0, so it can be rounded, and gives another reference than the number itself; \
-                 export the column as text, and remove the rows that were paid with this spelling"
-            );
-        }
         let mut text = Cow::from(normalize_reference(field)?);
         for &index in &columns.part_indexes {
             append_part(text.to_mut(), normalize_reference(table.get_field(index))?);
@@ -262,10 +294,6 @@ impl<'a> RowParser<'a> {
         ensure!(
             !(is_text && columns.requires_uuids && field.parse::<Reference>().is_err()),
             "reference {field:?} is not a UUID like the first one; to use text, give the column the role \"reference\" in a mapping"
-        );
-        ensure!(
-            !is_missing_value(field),
-            "reference {field:?} is a placeholder; omit it, or use a unique value"
         );
         let reference = parse_reference(&text);
         check_reference(reference)?;

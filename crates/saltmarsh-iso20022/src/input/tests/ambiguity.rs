@@ -47,6 +47,24 @@ fn return_takes_the_accounts_that_its_chain_lacks_from_the_original_payment() {
 }
 
 #[test]
+fn refuses_the_return_of_a_direct_debit() {
+    let build_group =
+        |name| format!("<OrgnlGrpInf><OrgnlMsgNmId>{name}</OrgnlMsgNmId></OrgnlGrpInf>");
+    let group = build_group("pacs.003.001.08");
+    for text in [
+        build_return(&[&group]),
+        replace_text(&build_return(&[""]), "<TxInf>", &format!("{group}<TxInf>")),
+        build_return(&["<OrgnlTxRef><MndtRltdInf><MndtId>1</MndtId></MndtRltdInf></OrgnlTxRef>"]),
+    ] {
+        assert_refusal(&text, "returns a direct debit");
+    }
+    assert_eq!(
+        list_payments(build_return(&[&build_group("pacs.008.001.08")])),
+        [(0, 700, 700)]
+    );
+}
+
+#[test]
 fn refuses_a_repeated_transaction_without_a_uetr() {
     for pair in [
         [
@@ -247,17 +265,6 @@ fn refuses_a_time_of_settlement_in_the_future() {
 }
 
 #[test]
-#[should_panic(expected = "the return debits its sender")]
-fn refuses_the_return_of_a_direct_debit() {
-    let text = build_return(&[
-        "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.003.001.08</OrgnlMsgNmId></OrgnlGrpInf>",
-    ]);
-    let result = parse_with_mapping(text, MAPPING);
-    assert!(result.is_err(), "the return debits its sender");
-}
-
-#[test]
-#[should_panic(expected = "the bank's account is paid")]
 fn clearing_id_does_not_bypass_the_entry_of_a_branch() {
     let member = "<ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>1</MmbId></ClrSysMmbId>";
     let agent = format!("{member}</FinInstnId><BrnchId><Id>2</Id></BrnchId>");

@@ -96,6 +96,10 @@ fn parse_contents(
             append_draft(error, contents, mapping, format, ledger.time)
         )
     })
+    .and_then(|file| match file.reference_errors.first() {
+        Some((line_number, message)) => Err(format!("line {line_number}: {message}")),
+        None => Ok(file),
+    })
 }
 
 #[track_caller]

@@ -179,6 +179,8 @@ fn refuses_markers_of_missing_values_as_references() {
         "#WERT!",
         "#NAME?",
         "Err:502",
+        "#Error",
+        "#Н/Д",
     ] {
         assert_refused(&build_text("EndToEndId", value), "", "is a placeholder");
     }
@@ -186,12 +188,14 @@ fn refuses_markers_of_missing_values_as_references() {
         parse_text(&build_text("EndToEndId", value)).unwrap();
     }
     let mapping = "columns.Month = 'reference_part'";
-    assert_refused(
-        &build_text("Month;EndToEndId", "#REF!;A1"),
-        mapping,
-        "#REF!",
-    );
-    parse_with_mapping(build_text("Month;EndToEndId", "NA;A1"), mapping).unwrap();
+    for part in ["#REF!", "NULL", "nan", "n/a", "\\N"] {
+        let text = build_text("Month;EndToEndId", &format!("{part};A1"));
+        assert_refused(&text, mapping, "is a placeholder");
+    }
+    for part in ["NA", "", "0", "000", "TRUE", "May"] {
+        let text = build_text("Month;EndToEndId", &format!("{part};A1"));
+        parse_with_mapping(text, mapping).unwrap();
+    }
 }
 
 #[test]
@@ -204,6 +208,8 @@ fn refuses_an_identifier_that_was_decoded_with_another_encoding() {
         ("EndToEndId", "請求-17", "encoding = 'gbk'"),
         // A spreadsheet has opened UTF-8 as windows-1252, and saved the result.
         ("EndToEndId", "MÃœLLER-17", ""),
+        ("EndToEndId;note", "MÃœLLER-17;Müller", ""),
+        ("EndToEndId;note", "Ð¡Ð§-17;Müller", ""),
         (
             "Month;EndToEndId",
             "März;17",
@@ -228,15 +234,16 @@ fn refuses_an_identifier_that_was_decoded_with_another_encoding() {
     )
     .unwrap();
     parse_text(&build_text("EndToEndId", "SÃO-JOÃO-1")).unwrap();
+    parse_text(&build_text("EndToEndId;note", "TVÅ–1;Müller")).unwrap();
 }
 
 #[test]
-fn a_number_of_32_digits_has_one_reference_or_is_refused() {
-    let number = "20270110123456789012345678901234";
+fn a_number_of_32_digits_keeps_its_final_zero_or_is_refused() {
+    let number = "02".repeat(16);
     let text = build_text("EndToEndId", &format!("{number}.0"));
     assert_eq!(
         get_first_reference(&parse_text(&text).unwrap()),
-        number.parse().ok()
+        "f5047c7a-834b-828b-a267-62125bb2f066".parse().ok()
     );
     assert_refused(&text, "references_per_payee = true", "32 digits");
 }
@@ -256,14 +263,12 @@ fn reads_the_results_of_a_file_with_the_most_columns() {
 }
 
 #[test]
-#[should_panic(expected = "accepted \"payer")]
 fn refuses_the_marker_of_a_missing_value_as_a_reference_part() {
     let text = build_text("Month;EndToEndId", "NULL;A1");
     assert_refused(&text, "columns.Month = 'reference_part'", "NULL");
 }
 
 #[test]
-#[should_panic(expected = "accepted \"payer")]
 fn refuses_a_misread_reference_beside_valid_text() {
     let text = build_text("EndToEndId;name", "MÃœLLER-17;Müller");
     assert_refused(&text, "", "UTF-8");

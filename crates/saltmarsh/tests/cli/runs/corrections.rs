@@ -62,7 +62,6 @@ fn refuses_the_correction_of_a_payee_that_an_export_has_paid() {
 }
 
 #[test]
-#[should_panic(expected = "the payments to account 721")]
 fn refuses_the_correction_of_a_payee_that_an_export_has_paid_before_the_window() {
     let mut testbed = start_with_rejected_invoice();
     let lines = format!("{PER_PAYEE_HEADER}|1,721,1.00,INV-1,May");
@@ -131,4 +130,34 @@ fn corrected_return_keeps_its_original_reference_and_its_message() {
     assert_eq!(transfers[0].options.original_reference, UETR.parse().ok());
     assert_eq!(transfers, vec![transfers[0].clone(); 3]);
     testbed.pay_file(command).assert_result(8, "are duplicates");
+}
+
+#[test]
+fn refuses_the_rejected_row_of_an_export_that_a_correction_has_paid() {
+    let mut testbed = start_with_rejected_invoice();
+    testbed.drain_account(1);
+    let lines = format!("{PER_PAYEE_HEADER}|1,721,1.00,INV-1,May");
+    pay_export(&testbed, "tuesday", &lines, "").assert_result(3, "");
+    testbed.fund_account(1);
+    pay_correction(&testbed, "monday", "corrected", [",720,100,", ",721,100,"])
+        .assert_result(0, "");
+    testbed.advance_time(200);
+    pay_correction(&testbed, "tuesday", "copy", [""; 2]).assert_result(1, "line 2: batch");
+    testbed.assert_paid(721, &[100]);
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 721")]
+fn export_recognizes_an_invoice_whose_payer_and_payee_were_corrected() {
+    let testbed = start_with_rejected_invoice();
+    pay_correction(
+        &testbed,
+        "monday",
+        "corrected",
+        [",1,720,100,", ",2,721,100,"],
+    )
+    .assert_result(0, "");
+    let lines = format!("{PER_PAYEE_HEADER}|1,721,1.00,INV-1,May");
+    pay_export(&testbed, "tuesday", &lines, "");
+    testbed.assert_paid(721, &[100]);
 }

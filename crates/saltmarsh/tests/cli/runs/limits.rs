@@ -152,7 +152,6 @@ fn needs_allow_duplicate_for_another_invoice_with_an_equal_amount() {
 }
 
 #[test]
-#[should_panic(expected = "the payments to account 700")]
 fn refuses_a_dated_row_that_a_single_transfer_has_paid_before_the_window() {
     let (mut testbed, row) = (Testbed::start(), format!("0,700,5,,,{}", format_date(0)));
     testbed.run_command("transfer --from 0 --to 700 --amount 5");
@@ -162,7 +161,6 @@ fn refuses_a_dated_row_that_a_single_transfer_has_paid_before_the_window() {
 }
 
 #[test]
-#[should_panic(expected = "the payments to account 700")]
 fn pays_daily_files_that_are_each_a_day_late() {
     let mut testbed = Testbed::start();
     let pay_day = |testbed: &Testbed, day: i64| {
@@ -180,7 +178,6 @@ fn pays_daily_files_that_are_each_a_day_late() {
 }
 
 #[test]
-#[should_panic(expected = "the payments to account 700")]
 fn pays_two_messages_with_different_uetrs_and_an_equal_amount() {
     let testbed = Testbed::start();
     testbed.write_lines("banks.toml", "[agents]|AAAADEFF = 1|BBBBFRPP = 700");
@@ -199,4 +196,58 @@ fn pays_two_messages_with_different_uetrs_and_an_equal_amount() {
     pay_message(1).assert_result(0, "");
     pay_message(2);
     testbed.assert_paid(700, &[500, 500]);
+}
+
+#[test]
+fn pays_the_next_date_after_a_late_run_but_no_date_twice() {
+    let mut testbed = Testbed::start();
+    let dates = [0, 24, 48].map(format_date);
+    let pay_date = |testbed: &Testbed, day: usize, amount: u64, options: &str| {
+        testbed.pay_rows(
+            &format!("a/1.csv run-{amount} --duplicate-window-hours 12 {options}"),
+            &format!(
+                "0,700,1,,,{date}|0,701,{amount},,,{date}",
+                date = dates[day]
+            ),
+        )
+    };
+    testbed.advance_time(48);
+    pay_date(&testbed, 0, 1, "").assert_result(0, "");
+    testbed.advance_time(24);
+    pay_date(&testbed, 2, 2, "").assert_result(0, "");
+    testbed.advance_time(24);
+    pay_date(&testbed, 1, 3, "--allow-duplicate").assert_result(0, "");
+    testbed.advance_time(24);
+    pay_date(&testbed, 2, 4, "").assert_result(1, "line 2: batch");
+    testbed.assert_paid(700, &[1, 1, 1]);
+}
+
+#[test]
+fn refuses_a_dated_or_relisted_row_that_a_single_transfer_has_paid_before_the_window() {
+    let mut testbed = Testbed::start();
+    let row = format!("0,700,5,,,{}", format_date(0));
+    testbed.run_command("transfer --from 0 --to 700 --amount 5");
+    testbed.advance_time(144);
+    (testbed.pay_rows("a/1.csv dated", &row)).assert_result(1, "line 2: batch");
+    (testbed.pay_rows("a/1.csv export --skip-duplicates", "0,700,5,,,"))
+        .assert_result(1, "line 2: batch");
+    let rows = format!("0,700,5,,,{}|0,701,5,,,2020-01-31", format_date(144));
+    testbed.pay_rows("a/1.csv next", &rows).assert_result(0, "");
+}
+
+#[test]
+fn resumes_a_registered_run_with_a_placeholder_but_starts_none() {
+    let testbed = Testbed::start();
+    testbed.drain_account(1);
+    // Release 0.5.0 registered the marker with this reference.
+    let rows = format!(
+        "0,700,1,{},,|1,700,2,INV-2,,",
+        saltmarsh_client::parse_reference("NULL")
+    );
+    testbed.pay_rows("a/1.csv may", &rows).assert_result(3, "");
+    testbed.fund_account(1);
+    let rows = "0,700,1,NULL,,|1,700,2,INV-2,,";
+    (testbed.pay_rows("a/1.csv june --skip-duplicates", rows)).assert_result(1, "remove the row");
+    (testbed.pay_rows("a/1.csv may --retry-rejected", rows)).assert_result(0, "");
+    testbed.assert_paid(700, &[1, 2]);
 }

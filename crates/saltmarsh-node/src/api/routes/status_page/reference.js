@@ -32,7 +32,7 @@ function normalizeNumber(text) {
  */
 export async function parseReference(text) {
   const normalized = text.split(PART_SEPARATOR).map(normalizeNumber).join(PART_SEPARATOR);
-  const uuid = parseUuid(normalized.replace(/^(\d{32})\.0$/, "$1"));
+  const uuid = parseUuid(normalized);
   if (uuid) return uuid;
   if (!isSecureContext) throw new RangeError("a text reference needs HTTPS");
   const input = new TextEncoder().encode(`SM1:TREF${normalized.normalize("NFKC")}`);

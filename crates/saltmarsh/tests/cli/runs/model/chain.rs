@@ -42,6 +42,8 @@ pub enum Tag {
         digest: u64,
         /// Covers only the accounts and amounts.
         contents_digest: Option<u64>,
+        /// The latest date of the rows, if each has one.
+        latest_date_hours: Option<u64>,
     },
 }
 

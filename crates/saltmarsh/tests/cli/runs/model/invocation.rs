@@ -213,7 +213,10 @@ impl Invocation {
 
     fn get_registration_tag(&self, chain: &Chain) -> Tag {
         let (run_id, digest) = (self.command.run_id, self.origin.digest);
+        let mut dates = self.command.rows.iter().map(|row| row.execution_time_hours);
+        let latest_date_hours = dates.try_fold(0, |latest, date| Some(date?.max(latest)));
         Tag::Registration {
+            latest_date_hours: latest_date_hours.filter(|_| !chain.lacks_options),
             run_id,
             digest,
             contents_digest: (!chain.lacks_options).then(|| self.command.compute_contents_digest()),
@@ -362,11 +365,18 @@ impl Invocation {
                 && ((is_rejected_in_source && is_by_source(entry))
                     || rows.any(|row| (*row.0, row.1.content) == (entry.reference, entry.content)))
         };
+        let has_earlier_date = |entry: &Entry| {
+            entries().any(|other| {
+                matches!(other.tag, Tag::Registration { run_id, latest_date_hours: Some(date), .. }
+                    if entry.tag == Tag::Run(run_id) && Some(date) < row.execution_time_hours)
+            })
+        };
         let latest_equal = entries().rfind(|entry| {
             let is_derived = entry.is_derived() || is_copied(entry.reference);
             (entry.is_settled && entry.content == row.content)
                 && entry.tag != Tag::Run(self.command.run_id)
                 && !is_other_row(entry)
+                && (entry.time_hours >= payments_start || !has_earlier_date(entry))
                 && (!has_reference || has_legacy_rejection || is_derived)
         });
         let is_paid = latest_equal.is_some_and(|entry| {
