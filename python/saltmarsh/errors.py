@@ -59,7 +59,10 @@ class ConflictError(SaltmarshError):
 
 
 class UnresolvedError(SaltmarshError):
-    """The batch may have executed or may still execute. Retry with the same batch ID."""
+    """The batch may have executed or may still execute. Retry with the same batch ID.
+
+    With the code `chain_replaced`, that needs a new client.
+    """
 
 
 class RefusedError(UnresolvedError):

@@ -77,6 +77,10 @@ impl IntoException for SubmitError {
             Self::Expired(key) => ("ExpiredError", "expired".into(), key),
             Self::Conflict { key, .. } => ("ConflictError", "conflict".into(), key),
             Self::Refused { key, .. } => ("RefusedError", "refused".into(), key),
+            Self::Unresolved {
+                key,
+                cause: ClientError::ChainReplaced(_),
+            } => ("UnresolvedError", "chain_replaced".into(), key),
             Self::Unresolved { key, .. } => ("UnresolvedError", "unresolved".into(), key),
             Self::OperationRejected { key, outcome } => {
                 ("OperationRejectedError", outcome.to_string(), key)
@@ -91,9 +95,13 @@ impl IntoException for SubmitError {
 
 impl IntoException for OutboxError {
     fn into_exception(self) -> PyErr {
+        let unresolved_code = match self.is_chain_replaced() {
+            true => "chain_replaced",
+            false => "unresolved",
+        };
         let (class_name, code, key) = match self {
             Self::Submit(SubmitError::Unresolved { key, .. }) => {
-                ("UnresolvedError", "unresolved", Some(key))
+                ("UnresolvedError", unresolved_code, Some(key))
             }
             Self::Submit(cause) => return cause.into_exception(),
             Self::NilReference | Self::InvalidGroup(_) | Self::InvalidHold(_) => {
@@ -131,7 +139,7 @@ impl IntoException for OutboxError {
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
             Self::UnsignedRetry { key, .. }
             | Self::OldBatch { key, .. }
-            | Self::UnresolvedHold { key, .. } => ("UnresolvedError", "unresolved", Some(key)),
+            | Self::UnresolvedHold { key, .. } => ("UnresolvedError", unresolved_code, Some(key)),
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
             Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),

@@ -10,7 +10,14 @@ import uuid
 import pytest
 from conftest import TIMEOUT_S, run_devnet
 
-from saltmarsh import Client, Participant, RequestError, ReversedCursorError, Transfer
+from saltmarsh import (
+    Client,
+    Participant,
+    RequestError,
+    ReversedCursorError,
+    Transfer,
+    UnresolvedError,
+)
 
 PAYEE = 250
 VALIDATOR_INDEXES = range(4)
@@ -56,7 +63,7 @@ def test_feed_refuses_a_cursor_that_was_saved_on_a_reversed_chain(tmp_path):
         bank.send_transfer(Transfer(0, PAYEE, 2))
         running_feed = bank.client.open_feed(participant=bank.id, account=PAYEE)
         assert [next(running_feed).amount, next(running_feed).amount] == [1, 2]
-        _, reversed_hold_cursor = bank.send_hold(Transfer(0, PAYEE, 5, uuid.uuid4()), 50)
+        receipt, reversed_hold_cursor = bank.send_hold(Transfer(0, PAYEE, 5, uuid.uuid4()), 50)
         old_client, buffered_feed = bank.client, bank.client.open_feed(participant=bank.id)
         next(buffered_feed)
     restart_from_backups(directory)
@@ -89,6 +96,9 @@ def test_feed_refuses_a_cursor_that_was_saved_on_a_reversed_chain(tmp_path):
             with pytest.raises(RequestError) as raised:
                 call()
             assert raised.value.code == "chain_replaced"
+        with pytest.raises(UnresolvedError) as raised:
+            old_client.wait_for_batch(bank.id, receipt.batch_id)
+        assert raised.value.code == "chain_replaced"
 
         deadline_ms = bank.send_transfer(Transfer(0, 0, 0)).timestamp_ms + 50_000
         bank.send_transfer(Transfer(0, PAYEE, 6, uuid.uuid4(), deadline_ms, is_hold=True))

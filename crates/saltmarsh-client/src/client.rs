@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
@@ -48,7 +48,8 @@ pub(crate) struct SharedState {
     pub restart_checks: RestartChecks,
     /// When [`Client::confirm_chain`] last got an answer. It is held during its request.
     pub chain_confirmed_at: tokio::sync::Mutex<Option<Instant>>,
-    pub has_checked_hold_cursor: AtomicBool,
+    /// The block time at which [`Client::prepare_hold_cursors`] last asked for the restart records.
+    pub hold_records_checked_at_ms: Mutex<Option<u64>>,
     pub chain_time: ChainTime,
     /// It is held while one is downloaded.
     pub expiry_ranges: tokio::sync::Mutex<ExpiryRanges>,
@@ -72,7 +73,7 @@ impl Client {
             url_updater: BackgroundTask::default(),
             move_searched_at: Default::default(),
             epochs_probed_at: Default::default(),
-            has_checked_hold_cursor: AtomicBool::new(false),
+            hold_records_checked_at_ms: Default::default(),
             chain_confirmed_at: Default::default(),
             restart_checks: RestartChecks::default(),
             chain_time: ChainTime::default(),

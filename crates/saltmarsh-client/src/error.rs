@@ -190,7 +190,7 @@ pub enum SubmitError {
     #[error("batch {} was refused, and can execute only if the cause ends before it expires: {cause}", key.id)]
     Refused { key: BatchKey, cause: ClientError },
     /// The batch may have executed, or may execute later.
-    #[error("the outcome of batch {} is unknown, and it may have executed or may still execute; retry with the same batch ID: {cause}", key.id)]
+    #[error("the outcome of batch {} is unknown, and it may have executed or may still execute; retry with the same batch ID{}: {cause}", key.id, if matches!(cause, ClientError::ChainReplaced(_)) { " and a new client" } else { "" })]
     Unresolved { key: BatchKey, cause: ClientError },
     /// The content violates a limit of the batch format. Nothing was sent.
     #[error("the batch is malformed: {0}")]

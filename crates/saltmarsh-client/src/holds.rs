@@ -1,7 +1,6 @@
 //! Holds: transfers that reserve their amount until the payee's bank accepts or rejects them.
 //! `examples/two_banks.rs` shows both banks.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -21,21 +20,30 @@ use crate::{
 impl Client {
     /// Returns the cursor of the hold at `position`, which is that of a receipt or an entry from this client.
     /// A restart with data loss reuses positions, so save this cursor, which names its chain.
+    ///
+    /// Call [`Self::prepare_hold_cursors`] first, unless `position` is from a feed, a search or
+    /// [`Participant::send_hold`]. Otherwise, a cursor above a restart height can be refused later.
     pub fn get_hold_cursor(&self, position: Cursor) -> HoldCursor {
-        self.shared
-            .has_checked_hold_cursor
-            .store(true, Ordering::Relaxed);
         HoldCursor::new(position, &self.get_restart_history())
     }
 
-    /// Returns the position of `cursor`, unless a restart has reversed its block. A client that has
-    /// neither made nor checked a hold's cursor asks for the restart records.
-    pub async fn check_hold_cursor(&self, cursor: HoldCursor) -> Result<Cursor, ClientError> {
-        let has_checked = &self.shared.has_checked_hold_cursor;
-        if !has_checked.load(Ordering::Relaxed) {
+    /// Fetches the restart records, which a server can omit from its responses. It repeats that only once
+    /// block time has advanced by `batch_ttl_ms`, as it does at every restart.
+    pub async fn prepare_hold_cursors(&self) -> Result<(), ClientError> {
+        let checked_at_ms = &self.shared.hold_records_checked_at_ms;
+        let (_, tip_ms) = self.shared.finality.get_latest_block();
+        let max_age_ms = self.genesis().parameters().batch_ttl_ms;
+        let is_outdated = |time_ms: u64| tip_ms.saturating_sub(time_ms) > max_age_ms;
+        if checked_at_ms.lock().is_none_or(is_outdated) {
             Box::pin(self.update_restart_history()).await?;
-            has_checked.store(true, Ordering::Relaxed);
+            *checked_at_ms.lock() = Some(tip_ms);
         }
+        Ok(())
+    }
+
+    /// Returns the position of `cursor`, unless a restart has reversed its block.
+    pub async fn check_hold_cursor(&self, cursor: HoldCursor) -> Result<Cursor, ClientError> {
+        self.prepare_hold_cursors().await?;
         self.check_chain()?;
         if let Err(StaleCursorError::UnknownIncarnation(_)) =
             cursor.check_chain(&self.get_restart_history())
@@ -68,6 +76,7 @@ impl Participant {
         transfer: Transfer,
         timeout: Duration,
     ) -> Result<TransferReceipt, SubmitError> {
+        (self.client().prepare_hold_cursors().await).map_err(SubmitError::NotSent)?;
         let deadline_ms = self.client().compute_deadline_ms(timeout).await;
         let options = TransferOptions {
             deadline_ms: Some(deadline_ms.map_err(SubmitError::NotSent)?),

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::client::SharedState;
 use crate::endpoint::{ChainGuard, StatedChain};
+use crate::restarts::MAX_CHECK_AGE;
 use crate::{Client, ClientError, TransportError};
 
 /// Bounds the work that a server without valid records causes.
@@ -94,8 +95,10 @@ impl Client {
         let endpoint = self.shared.dispatch.pool.find_endpoint(validator);
         let endpoint = endpoint.ok_or_else(|| build_error(&"it has no endpoint"))?;
         let mut last_check = endpoint.incarnation_check.clone().lock_owned().await;
+        // Signed records that the client has not adopted can be confirmed later.
         if self.knows_incarnation(incarnation)
-            || matches!(*last_check, Some((_, Ok(verified))) if verified == incarnation)
+            || matches!(*last_check, Some((checked_at, Ok(verified)))
+                if verified == incarnation && checked_at.elapsed() < MAX_CHECK_AGE)
         {
             return Ok(());
         }

@@ -150,14 +150,14 @@ impl Client {
     /// Returns the status of one validator; use [`Self::pin_validator`] to choose which.
     pub async fn get_status(&self) -> Result<StatusResponse, ClientError> {
         let request = Request::new(paths::STATUS, &[], self.build_read_query());
-        self.read_json(request, |body: &StatusResponse| body.finalized_height)
+        self.read_report(request, |body: &StatusResponse| body.finalized_height)
             .await
     }
 
     /// Returns which members one validator sees connected and voting.
     pub async fn get_participation(&self) -> Result<ParticipationResponse, ClientError> {
         let request = Request::new(paths::PARTICIPATION, &[], self.build_read_query());
-        self.read_json(request, |body: &ParticipationResponse| {
+        self.read_report(request, |body: &ParticipationResponse| {
             body.finalized_height.unwrap_or_default()
         })
         .await
@@ -260,6 +260,35 @@ impl Client {
             let body = response.parse_json()?;
             self.accept_height(get_height(&body), min_height, &response)
                 .await?;
+            Ok(body)
+        })
+        .await
+    }
+
+    /// Like [`Self::read_json`], for a validator's report about itself, which must be readable in an outage.
+    /// Its height needs a certificate, but raises `min_height` only if that is of the current chain.
+    async fn read_report<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        get_height: fn(&T) -> Height,
+    ) -> Result<T, ClientError> {
+        let min_height = request.get_min_height();
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
+            let body = response.parse_json()?;
+            let height = get_height(&body);
+            let is_above_tip = || height > self.shared.finality.get_latest_block().0;
+            if self.shared.options.verify_proofs
+                && self.pinned_validator.is_none()
+                && min_height <= Some(height)
+                && is_above_tip()
+            {
+                let pinned = self.pin_validator(response.validator);
+                pinned.verify_height(height, &response).await?;
+                if is_above_tip() {
+                    return Ok(body);
+                }
+            }
+            self.accept_height(height, min_height, &response).await?;
             Ok(body)
         })
         .await

@@ -63,7 +63,9 @@ type RoundResult = Result<Option<ClientError>, ClientError>;
 pub(crate) struct RestartChecks {
     /// Held during a round, so that concurrent callers share it.
     round_lock: tokio::sync::Mutex<()>,
-    /// The end and the result of the latest one.
+    /// Held while the validators are asked about one server's records. A round can outlast an outage.
+    adoption_lock: tokio::sync::Mutex<()>,
+    /// The end and the result of the latest round.
     latest: Mutex<Option<(RequestTime, RoundResult)>>,
 }
 
@@ -270,9 +272,9 @@ impl Client {
         Ok(answer.history.get_incarnation())
     }
 
-    /// Adopts the records of one server, if they extend the known ones. If their signers' keys are retired,
-    /// only other validators can show that they are true. That is unnecessary while the records reverse
-    /// nothing that the client has, so it then adopts them only from a server that `is_trusted`.
+    /// Adopts the records of one server, if they extend the known ones. Without a recent block, the client
+    /// cannot tell whether their signers' keys are retired, so it asks the other validators, unless that
+    /// server `is_trusted`. Unconfirmed records are an error only if they reverse a block of the client.
     async fn adopt_answer(&self, answer: &Answer, is_trusted: bool) -> Result<(), ClientError> {
         let (history, known) = (&answer.history, self.get_restart_history());
         if answer.is_included_in(&known) {
@@ -280,20 +282,41 @@ impl Client {
         }
         let chain = self.verify_signers(answer).await?;
         answer.check_extension(&known)?;
-        if let Err(error) = history.verify(&chain, &self.validator_set()) {
-            if !self.shared.finality.has_reversed_block(history) {
-                if is_trusted || !self.can_outvote_faults() {
-                    self.add_restart_history(history);
-                }
+        let is_accepted = match history.verify(&chain, &self.validator_set()) {
+            Ok(()) => is_trusted || self.has_recent_block(),
+            Err(_) => is_trusted && !self.shared.finality.has_reversed_block(history),
+        };
+        if !is_accepted {
+            let _guard = self.shared.restart_checks.adoption_lock.lock().await;
+            if answer.is_included_in(&self.get_restart_history()) {
                 return Ok(());
             }
-            self.check_restarts(RequestTime::now()).await?;
-            if !(self.get_restart_history().records()).starts_with(history.records()) {
-                return Err(answer.build_error(error));
+            let quorum = self.validator_set().quorum();
+            let (answers, _) = self.collect_answers(quorum, GRACE_PERIOD).await;
+            match self.exclude_retired_signers(answer, &chain, &answers).await {
+                Ok(()) => self.add_restart_history(history),
+                Err(error) if self.shared.finality.has_reversed_block(history) => {
+                    return Err(error);
+                }
+                Err(_) => self.adopt_undisputed_answer(answer, &answers),
             }
+            return Ok(());
         }
         self.add_restart_history(history);
         Ok(())
+    }
+
+    /// A client that lists too few validators may never get a confirmation of the signed `answer`. It
+    /// adopts one that reverses nothing which it has, unless a validator in `answers` lacks its records.
+    fn adopt_undisputed_answer(&self, answer: &Answer, answers: &[Answer]) {
+        let history = &answer.history;
+        let mut counted = answers.iter().filter(|other| self.counts_answer(other));
+        if !self.can_outvote_faults()
+            && !self.shared.finality.has_reversed_block(history)
+            && counted.all(|other| answer.is_included_in(&other.history))
+        {
+            self.add_restart_history(history);
+        }
     }
 
     /// Returns the latest verified restart history, which is `known` or extends it.
@@ -343,7 +366,8 @@ impl Client {
                 Ok((answer, _)) if answer.is_included_in(&latest) => continue,
                 Ok((answer, chain)) => {
                     let result = self.exclude_retired_signers(answer, &chain, &answers);
-                    result.await.map(|()| answer)
+                    let result = result.await.map(|()| answer);
+                    result.inspect_err(|_| self.adopt_undisputed_answer(answer, &answers))
                 }
                 Err(error) => Err(error),
             };
@@ -424,7 +448,14 @@ impl Client {
         )
         .await;
         let Err(error) = history.verify(chain, &self.validator_set()) else {
-            return Ok(());
+            // Faulty validators alone can withhold the transitions that retire the signers.
+            let counted = answers.iter().filter(|other| self.counts_answer(other));
+            let (actual, required) = (counted.count(), self.get_confirmation_count());
+            return match actual < required && self.can_outvote_faults() && !self.has_recent_block()
+            {
+                true => Err(ClientError::Unconfirmed { actual, required }),
+                false => Ok(()),
+            };
         };
         // The signers of a true record can be slower than the first quorum.
         match is_confirmed(&self.collect_answers(usize::MAX, GRACE_PERIOD).await.0) {

@@ -110,7 +110,10 @@ impl Client {
                     if self.pinned_validator.is_some() {
                         return Ok(());
                     }
-                    self.confirm_old_block(certified, purpose, is_advancing, requested)
+                    // Validators are trusted with balances, so they can show that the clock is ahead.
+                    let is_clock_ahead = is_advancing
+                        && (self.list_confirming_validators()).contains(&endpoint.validator);
+                    self.confirm_old_block(certified, purpose, is_clock_ahead, requested)
                         .await?;
                 }
             }
@@ -118,7 +121,7 @@ impl Client {
                 self.check_restart_link(certified, record, &endpoint, source)
                     .await?;
             }
-            self.link_block(certified, &endpoint, source).await
+            self.link_block(certified, purpose, &endpoint, source).await
         })
         .await
     }
@@ -190,7 +193,8 @@ impl Client {
                         .verify_encoding(response.body, Height(0), source)
                         .await?;
                     if self.is_recent(latest.header().timestamp_ms, requested) {
-                        self.link_block(&latest, endpoint, source).await?;
+                        self.link_block(&latest, Purpose::Height, endpoint, source)
+                            .await?;
                         return Ok(true);
                     }
                     let next_height = Some(latest.header().height.next());
@@ -225,7 +229,7 @@ impl Client {
         &self,
         certified: &VerifiedFinalization,
         purpose: Purpose,
-        is_advancing: bool,
+        is_clock_ahead: bool,
         requested: RequestTime,
     ) -> Result<(), ClientError> {
         let header = certified.header();
@@ -239,8 +243,7 @@ impl Client {
         let Some(shortfall) = result.map_err(build_error)? else {
             return Ok(());
         };
-        // The validators of such a client are trusted with balances, so they can show that its clock is ahead.
-        if is_advancing && !self.list_confirming_validators().is_empty() {
+        if is_clock_ahead {
             self.mark_restarts_confirmed();
         } else if purpose == Purpose::Proof {
             return Err(build_error(shortfall));
@@ -253,6 +256,7 @@ impl Client {
     async fn link_block(
         &self,
         certified: &Arc<VerifiedFinalization>,
+        purpose: Purpose,
         endpoint: &Endpoint,
         source: &Response,
     ) -> Result<(), ClientError> {
@@ -273,7 +277,12 @@ impl Client {
                 // The header can be pruned, or in an archive that is unavailable.
                 Err(_) => {
                     let requested = RequestTime::now().not_before(header.timestamp_ms);
-                    self.confirm_old_block(lower, Purpose::Height, false, requested)
+                    // The caller takes nothing from an earlier tip, and a pinned one trusts `endpoint`.
+                    let purpose = match is_higher || self.pinned_validator.is_some() {
+                        true => Purpose::Height,
+                        false => purpose,
+                    };
+                    self.confirm_old_block(lower, purpose, false, requested)
                         .await?;
                     self.check_known_restarts(header, source)?;
                 }

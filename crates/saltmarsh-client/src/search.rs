@@ -96,6 +96,13 @@ impl Client {
             let claims = Vec::from_iter(found.entries.iter().map(ClaimRequest::from));
             found.proof = Some(self.get_proof(&claims).await?);
         }
+        if found
+            .entries
+            .iter()
+            .any(|entry| entry.is_hold || entry.hold_cursor.is_some())
+        {
+            self.prepare_hold_cursors().await?;
+        }
         Ok(found)
     }
 

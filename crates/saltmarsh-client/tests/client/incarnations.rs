@@ -254,7 +254,6 @@ async fn one_validator_proves_nothing_with_a_stopped_chain_that_is_ahead_of_the_
 
 /// Validators of release 0.5.0 name no incarnation in their responses.
 #[tokio::test]
-#[should_panic(expected = "a reversed cursor is accepted")]
 async fn client_that_has_made_a_hold_cursor_refuses_a_reversed_one() {
     let fixture = Fixture::start(4).await;
     let position = send_transfer(&fixture).await.unwrap().cursor;
@@ -264,4 +263,154 @@ async fn client_that_has_made_a_hold_cursor_refuses_a_reversed_one() {
     let _ = client.get_hold_cursor(position);
     let result = client.check_hold_cursor(reversed).await;
     assert!(result.is_err(), "a reversed cursor is accepted");
+}
+
+#[tokio::test]
+async fn running_client_refuses_a_reversed_hold_cursor_although_no_response_names_the_restart() {
+    let fixture = Fixture::start(4).await;
+    let client = &fixture.client;
+    let position = send_transfer(&fixture).await.unwrap().cursor;
+    let cursor = client.get_hold_cursor(position);
+    client.check_hold_cursor(cursor).await.unwrap();
+    let height = fixture.network.ledger.state().get_height().next();
+    let reversed = client.get_hold_cursor(Cursor::from_height(height));
+    restart_network(&fixture, height, false);
+    let check_age = Duration::from_millis(saltmarsh_types::MAX_RESTART_CHECK_AGE_MS);
+    tokio::time::sleep(check_age).await;
+    client.get_account(PAYEE).await.unwrap();
+    client.check_hold_cursor(reversed).await.unwrap_err();
+    client.check_hold_cursor(cursor).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_validator_with_a_record_of_retired_keys_disables_no_new_client() {
+    let fixture = Fixture::start(4).await;
+    let (network, empty) = (&fixture.network, RestartHistory::default());
+    let header = saltmarsh_types::Header {
+        height: Height(1),
+        ..Default::default()
+    };
+    let record = build_restart_record(&empty, &header);
+    let history = certify_restart(&empty, record, network.keys.genesis.validator_set());
+    (0..4).for_each(|id| network.ledger.rotate_keys(ValidatorId(id)));
+    for validator in &network.validators {
+        *validator.incarnation.lock() = Some(Incarnation::FIRST);
+    }
+    *network.validators[0].incarnation.lock() = Some(history.get_incarnation());
+    *network.validators[0].restart_history.lock() = Some(history);
+    network.set_behavior([0], Behavior::WithholdTransitions);
+    for (endpoint_count, behavior) in [
+        (4, Behavior::Honest),
+        (4, Behavior::Reset),
+        (2, Behavior::Honest),
+    ] {
+        network.set_behavior(1..4, behavior);
+        let client = connect_client(&fixture, |options| {
+            options.endpoints.truncate(endpoint_count);
+        });
+        let _ = client.pin_validator(ValidatorId(0)).get_supply().await;
+        assert_eq!(*client.get_restart_history(), empty, "{endpoint_count}");
+        network.set_behavior(1..4, Behavior::Honest);
+        client.get_account(PAYEE).await.unwrap();
+    }
+}
+
+/// Returns a client that knows the rotations which have retired the signers of a record, but not that record.
+async fn prepare_retired_signers(endpoint_count: usize) -> Fixture {
+    let fixture = Fixture::start_with(&[0; 4], |options| {
+        options.endpoints.truncate(endpoint_count);
+    })
+    .await;
+    let ledger = &fixture.network.ledger;
+    let height = ledger.state().get_height().next();
+    restart_network(&fixture, height, false);
+    (0..3).for_each(|id| ledger.rotate_keys(ValidatorId(id)));
+    // The mock's rotations advance block time, which must not decrease afterward.
+    let timestamp_ms = ledger.state().chain.last_block().header.timestamp_ms;
+    ledger.set_time(timestamp_ms + 1_000);
+    fixture.client.sync_transitions().await.unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn response_makes_a_client_adopt_a_true_record_of_retired_keys() {
+    let fixture = prepare_retired_signers(4).await;
+    let validators = &fixture.network.validators;
+    let history = validators[0].restart_history.lock().clone().unwrap();
+    for validator in validators {
+        *validator.incarnation.lock() = Some(history.get_incarnation());
+    }
+    fixture.client.get_account(PAYEE).await.unwrap();
+    assert_eq!(*fixture.client.get_restart_history(), history);
+}
+
+#[tokio::test]
+async fn client_of_one_validator_fetches_a_record_of_retired_keys() {
+    let fixture = prepare_retired_signers(1).await;
+    fixture.client.update_restart_history().await.unwrap();
+    assert_eq!(fixture.client.get_restart_history().records().len(), 1);
+}
+
+#[tokio::test]
+async fn one_validator_proves_nothing_with_an_old_block_that_it_does_not_link() {
+    let fixture = Fixture::start(4).await;
+    let (batch, execution) = fixture.settle_amounts(&[1]).await;
+    let gap_ms = 2 * Parameters::default().batch_ttl_ms;
+    (fixture.network.ledger).set_time(generate_batch_id().timestamp_ms() + gap_ms);
+    let client = connect_client(&fixture, |options| {
+        options.endpoints.truncate(1);
+        options.submit_timeout = Duration::from_secs(8);
+    });
+    client.get_account(PAYEE).await.unwrap();
+    fixture.network.set_behavior(0..4, Behavior::LoseArchive);
+    client.wait_for_batch(batch.key()).await.unwrap_err();
+
+    let full_client = connect_client(&fixture, |_| {});
+    full_client.get_account(PAYEE).await.unwrap();
+    let result = full_client.wait_for_batch(batch.key()).await;
+    assert_eq!(result.as_ref(), Ok(&execution));
+    fixture.network.set_behavior(0..4, Behavior::Honest);
+    assert_eq!(client.wait_for_batch(batch.key()).await, Ok(execution));
+}
+
+#[tokio::test]
+async fn follower_proves_nothing_with_old_blocks_whose_height_advances() {
+    let fixture = start_with_short_skew().await;
+    let (batch, _) = fixture.settle_amounts(&[1]).await;
+    (fixture.network.ledger).set_time(generate_batch_id().timestamp_ms());
+    wait_until_old().await;
+    fixture.network.set_behavior([0], Behavior::Reset);
+    let client = connect_client(&fixture, |options| {
+        options.endpoints.truncate(2);
+        options.endpoints[1].validator = ValidatorId::FIRST_FOLLOWER;
+        options.read_timeout = Duration::from_secs(8);
+    });
+    let claims = [api::ClaimRequest::for_batch(batch.key())];
+    assert!(client.get_proof(&claims).await.is_err());
+}
+
+#[tokio::test]
+async fn status_needs_one_validator_during_a_stall_and_confirms_no_height() {
+    let fixture = start_with_short_skew().await;
+    fixture.settle_amounts(&[1]).await;
+    fixture.network.ledger.set_stalled(true);
+    fixture.network.set_behavior(1..4, Behavior::Reset);
+    wait_until_old().await;
+    let client = connect_client(&fixture, |_| {});
+    assert!(client.get_status().await.unwrap().finalized_height > Height(0));
+    assert_eq!(client.min_height(), Height(0));
+}
+
+#[tokio::test]
+async fn replaced_client_advises_a_new_client_for_an_unresolved_batch() {
+    let fixture = Fixture::start(4).await;
+    let receipt = send_transfer(&fixture).await.unwrap();
+    restart_network(&fixture, receipt.cursor.height, true);
+    assert_replaced(fixture.client.update_restart_history().await);
+    let result = fixture.client.wait_for_batch(receipt.batch_key).await;
+    let message = result.unwrap_err().to_string();
+    assert!(
+        message.contains("same batch ID and a new client"),
+        "{message}"
+    );
 }

@@ -89,6 +89,10 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
             result => BatchStatus::Final(result?),
         },
     };
+    if matches!(&status, BatchStatus::Final(execution) if execution.outcomes.contains(&Outcome::Held))
+    {
+        client.prepare_hold_cursors().await?;
+    }
     let mut report = serde_json::to_value(&status)?;
     report["participant"] = serde_json::json!(key.participant);
     let signer = format_signer(key.participant);
@@ -114,7 +118,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
                     let text = match is_inconclusive(&outcome) {
                         true if outcome == Outcome::Held => {
                             let position = TransferReceipt::new(key, execution, index).cursor;
-let cursor = client.get_hold_cursor(position);
+                            let cursor = client.get_hold_cursor(position);
                             format!("HELD: `hold wait {cursor}` shows whether it is paid")
                         }
                         true => format!("NOT EXECUTED ({outcome}): another batch may have paid its reference; repeat the payment's command, or use `find REFERENCE`"),

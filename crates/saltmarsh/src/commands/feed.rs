@@ -7,6 +7,7 @@ use saltmarsh_iso20022::NotificationWriter;
 use saltmarsh_payment_file::input::AmountFormat;
 use saltmarsh_types::{AccountId, Height, Outcome, ParticipantId, Reference, RestartHistory};
 use serde::Serialize;
+use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
 use super::transfer::parse_reference_argument;
@@ -166,9 +167,9 @@ async fn print_notifications(
 }
 
 #[derive(Serialize)]
-struct JsonLine<'a> {
+struct JsonLine<T> {
     #[serde(flatten)]
-    entry: &'a FeedEntry,
+    entry: T,
     /// The `--cursor` that continues after `entry`.
     next_cursor: FeedCursor,
 }
@@ -181,11 +182,13 @@ fn print_entries(
 ) -> Result<()> {
     let mut lines = Vec::new();
     for entry in entries {
+        let next_cursor = FeedCursor::new(entry.cursor.next(), restarts);
         lines.push(match output.json {
-            true => serde_json::to_string(&JsonLine {
-                entry,
-                next_cursor: FeedCursor::new(entry.cursor.next(), restarts),
-            })?,
+            true if entry.outcome == Outcome::Held || entry.hold_cursor.is_some() => {
+                let entry = build_entry_report(client, entry);
+                serde_json::to_string(&JsonLine { entry, next_cursor })?
+            }
+            true => serde_json::to_string(&JsonLine { entry, next_cursor })?,
             false => format_entry(client, entry) + ": " + &format_outcome(entry.outcome),
         });
     }
@@ -194,6 +197,18 @@ fn print_entries(
         true => Ok(()),
         false => print_line!("{}", lines.join("\n")),
     }
+}
+
+/// Returns `entry` as JSON, with the cursor of its hold as in [`format_entry`].
+pub fn build_entry_report(client: &Client, entry: &FeedEntry) -> Value {
+    let mut report = json!(entry);
+    if entry.outcome == Outcome::Held {
+        report["cursor"] = json!(client.get_hold_cursor(entry.cursor));
+    }
+    if let Some(position) = entry.hold_cursor {
+        report["hold_cursor"] = json!(client.get_hold_cursor(position));
+    }
+    report
 }
 
 /// The cursor of a hold is the argument of other commands, so it names its chain.

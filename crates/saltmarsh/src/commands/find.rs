@@ -11,7 +11,7 @@ use saltmarsh_client::{Client, FoundTransfers};
 use saltmarsh_types::{ParticipantId, Reference};
 use serde_json::json;
 
-use super::feed::format_entry;
+use super::feed::{build_entry_report, format_entry};
 use super::transfer::parse_reference_argument;
 use crate::connection::ConnectionArguments;
 use crate::exit;
@@ -56,9 +56,10 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         }
         None => false,
     };
+    let entries = (found.entries.iter()).map(|entry| build_entry_report(&client, entry));
     let report = json!({
         "reference": reference,
-        "entries": found.entries,
+        "entries": Vec::from_iter(entries),
         "from_height": found.from_height,
         "to_height": found.to_height,
     });

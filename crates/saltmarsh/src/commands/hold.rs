@@ -11,7 +11,7 @@ use saltmarsh_client::{
 use saltmarsh_types::{RangeSubject, RejectionReason};
 use serde_json::{Value, json};
 
-use super::feed::format_entry;
+use super::feed::{build_entry_report, format_entry};
 use crate::connection::ConnectionArguments;
 use crate::exit;
 use crate::message::MessageArguments;
@@ -155,12 +155,7 @@ fn explain_error(result: Result<HoldOutcome, SubmitError>) -> Result<HoldOutcome
 async fn list_holds(participant: &Participant, output: OutputArguments) -> Result<ExitCode> {
     let (holds, next_cursor) = participant.list_incoming_holds().await?;
     let client = participant.client();
-    let mut reports = Vec::new();
-    for hold in &holds {
-        let mut report = serde_json::to_value(hold)?;
-        report["cursor"] = json!(client.get_hold_cursor(hold.cursor));
-        reports.push(report);
-    }
+    let reports = Vec::from_iter(holds.iter().map(|hold| build_entry_report(client, hold)));
     output.print_result(
         &json!({ "holds": reports, "next_cursor": next_cursor }),
         || {

@@ -1,9 +1,11 @@
 //! `saltmarsh status`: what one validator, or each of them, reports about itself.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use saltmarsh_api::{ParticipationResponse, Readiness, StatusResponse};
-use saltmarsh_client::Client;
+use saltmarsh_client::{Client, ClientError};
 use saltmarsh_types::{Epoch, NetworkId, Validator, ValidatorId};
 use serde_json::{Value, json};
 
@@ -12,6 +14,8 @@ use crate::output::{OutputArguments, format_timestamp, print_field};
 
 /// The JSON output has all that the validator reports.
 const MAX_PRINTED_FAILED_TERMS: usize = 5;
+/// How long the validators get to confirm the current set, before the set of any one is shown.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -129,7 +133,7 @@ async fn read_any_validator(client: &Client) -> Option<(StatusResponse, Particip
     };
     let validators = client.list_validators().into_iter();
     let reads = validators.map(|validator| Box::pin(read_validator(validator)));
-    Some(futures_util::future::select_ok(reads).await.ok()?.0)
+    Some(select_ok(reads).await.ok()?.0)
 }
 
 fn format_readiness(status: &StatusResponse) -> String {
@@ -204,9 +208,23 @@ async fn check_member(
     })
 }
 
+/// Follows the transitions. In an outage, too few validators confirm them, so it takes those of one.
+async fn sync_validator_set(client: &Client) -> Result<(), ClientError> {
+    let sync_with_validator = async |validator| {
+        tokio::time::sleep(SYNC_TIMEOUT).await;
+        client.pin_validator(validator).sync_transitions().await
+    };
+    let validators = client.list_validators().into_iter();
+    let attempts = validators.map(|validator| Box::pin(sync_with_validator(validator)));
+    tokio::select! {
+        result = client.sync_transitions() => result.map(drop),
+        Ok(_) = select_ok(attempts) => Ok(()),
+    }
+}
+
 /// Succeeds only if every member of the current set has answered that it is ready.
 async fn print_all_validators(client: &Client, arguments: &Arguments) -> Result<()> {
-    let sync_result = client.sync_transitions().await;
+    let sync_result = sync_validator_set(client).await;
     let validator_set = client.validator_set();
     let checks = validator_set.members().iter().map(async |member| {
         (

@@ -144,9 +144,13 @@ async fn check_earlier_attempt(
     for index in 0..execution.outcomes.len() {
         let receipt = TransferReceipt::new(key, &execution, index);
         if receipt.outcome == Outcome::Held {
-            let cursor = participant.client().get_hold_cursor(receipt.cursor);
-            let outcome = participant.wait_for_hold(cursor).await;
-            let outcome = outcome.map_err(|cause| SubmitError::Unresolved { key, cause })?;
+            let build_error = |cause| SubmitError::Unresolved { key, cause };
+            client.prepare_hold_cursors().await.map_err(build_error)?;
+            let cursor = client.get_hold_cursor(receipt.cursor);
+            let outcome = participant
+                .wait_for_hold(cursor)
+                .await
+                .map_err(build_error)?;
             has_settled |= outcome.to_outcome().is_settled();
         }
     }
@@ -239,6 +243,10 @@ impl PaymentArguments {
         let started_at = Instant::now();
         let group = options.build_group(participant.client(), transfer);
         let (group, message_salt) = deadline.run_step(group).await??;
+        if group.iter().any(|transfer| transfer.options.is_hold) {
+            let preparation = deadline.run_step(participant.client().prepare_hold_cursors());
+            preparation.await?.map_err(SubmitError::NotSent)?;
+        }
         let report_results = async |results: Vec<_>, hold_outcome, is_repeated| {
             let result = GroupResult {
                 results,

@@ -366,6 +366,16 @@ async fn hold_commands_refuse_a_cursor_of_a_reversed_chain() {
     for command in ["hold accept", "hold wait"] {
         run_command(command, &cursor).assert_result(0, &format!("{cursor}, accepted"));
     }
+    let found = run_command("find --json --participant 0", "invoice-1").parse_json(0);
+    let feed = run_command("feed --json --include-holds --participant", "1").stdout;
+    let lines = feed.lines().map(|line| serde_json::from_str(line).unwrap());
+    let lines: Vec<serde_json::Value> = lines.collect();
+    for entries in [found["entries"].as_array().unwrap(), &lines] {
+        let [.., hold, resolution] = &entries[..] else {
+            panic!("expected a hold and its resolution: {entries:?}");
+        };
+        assert_eq!([&hold["cursor"], &resolution["hold_cursor"]], [&cursor; 2]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

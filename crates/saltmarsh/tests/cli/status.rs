@@ -1,4 +1,6 @@
-//! `saltmarsh status --all`.
+//! `saltmarsh status`.
+
+use std::time::Duration;
 
 use crate::support::{Network, wait_until};
 
@@ -33,4 +35,17 @@ fn checks_every_member_whatever_the_endpoints_are() {
         output.assert_result(1, "of 4 validators are ready");
         assert!(output.parse_json(1)[3]["error"].is_string());
     }
+}
+
+#[test]
+fn shows_the_only_validator_that_runs() {
+    let mut network = Network::start(4);
+    network.count_transfers(0, network.settle_transfer());
+    (1..4).for_each(|index| network.cluster.kill_validator(index));
+    let max_age_ms = network.generated.genesis.parameters().max_clock_skew_ms + 2_000;
+    std::thread::sleep(Duration::from_millis(max_age_ms));
+    let output = network.run_command("status");
+    output.assert_result(0, "finalized height");
+    let output = network.run_command("status --all --json");
+    assert!(output.parse_json(1)[0]["finalized_height"].is_u64());
 }
