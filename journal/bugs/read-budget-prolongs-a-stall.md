@@ -44,4 +44,4 @@ They include the [relay's change](relay-stays-on-its-slow-path.md).
 | 0.5.0 | 67.5; 60.6; 60.7 | 108.3; 92.4; 93.1 | 430; 410; 406 |
 | With both changes | 61.1; 61.7; 60.9 | 93.2; 93.3; 92.9 | 413; 405; 412 |
 
-**Open.** The lane's message rate and buffer size still follow the number of peers at the start. Bare votes are repeated whatever the queue holds, at about 1 KB each.
+**Open.** [Late shards](late-shards-have-no-grant.md) still have no grant. The lane's message rate and buffer size still follow the number of peers at the start. Bare votes are repeated whatever the queue holds, at about 1 KB each.

@@ -108,17 +108,22 @@ impl LoadedCluster {
         );
     }
 
-    /// Requires more new blocks than can have been in flight.
     #[track_caller]
     fn assert_resumption(&mut self) {
+        self.assert_resumption_within(MAX_RESUMPTION_TIME);
+    }
+
+    /// Requires more new blocks than can have been in flight, each within `max_gap`.
+    #[track_caller]
+    fn assert_resumption_within(&mut self, max_gap: Duration) {
         let end_height = Height(self.cluster.chain().get_height().0 + 20);
         while self.cluster.chain().get_height() < end_height {
             let height = self.cluster.chain().get_height();
             let has_advanced = |cluster: &Cluster| cluster.chain().get_height() > height;
-            self.run_until(MAX_RESUMPTION_TIME, has_advanced);
+            self.run_until(max_gap, has_advanced);
             assert!(
                 has_advanced(&self.cluster),
-                "no block is final for {MAX_RESUMPTION_TIME:?}\n{}",
+                "no block is final for {max_gap:?}\n{}",
                 self.cluster.describe_nodes()
             );
         }
@@ -165,6 +170,22 @@ fn finality_resumes_after_all_validators_restart_with_full_blocks_in_flight() {
     network.cluster.start_all_nodes();
     network.assert_resumption();
     network.assert_goodput(Duration::from_secs(2));
+}
+
+/// The votes that a paused leader reads late have no grants, and their shards delay all later votes.
+#[test]
+#[should_panic(expected = "no block is final")]
+fn finality_resumes_after_a_needed_leader_is_paused_with_full_blocks_in_flight() {
+    let mut network = LoadedCluster::start_default(3);
+    network.transfers_per_s = 6000;
+    network.fill_pipeline(Duration::from_secs(7), 2 << 20);
+    network.run_for(Duration::from_millis(150));
+    let voters = network.list_voters();
+    let leader = (0..3).find(|node| !voters.contains(node)).unwrap();
+    network.cluster.pause_node(leader);
+    network.run_for(Duration::from_secs(2));
+    network.cluster.resume_node(leader);
+    network.assert_resumption_within(Duration::from_secs(2));
 }
 
 /// The quorum needs a voter whose connections lose the shards of the blocks in flight. An honest leader's
