@@ -23,6 +23,7 @@ use crate::identity::is_registration_reference;
 use crate::results::unescape_formula;
 
 const MAX_REFERENCE_ERROR_COUNT: usize = 1000;
+const MAX_CACHED_DATE_COUNT: usize = 4096;
 
 /// One payment of a file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -44,8 +45,8 @@ pub struct RowParser<'a> {
     reference_lines: HashMap<Reference, u32>,
     /// See [`super::PaymentFile::reference_errors`].
     pub reference_errors: Vec<(usize, String)>,
-    /// The text and the value of the latest valid date. Most rows repeat it, and parsing is slow.
-    latest_date: (String, Option<TimeRange>),
+    /// The values of the first valid dates, by text. Most rows repeat one, and parsing is slow.
+    dates: HashMap<Box<str>, TimeRange>,
 }
 
 impl<'a> RowParser<'a> {
@@ -65,7 +66,7 @@ impl<'a> RowParser<'a> {
             has_version_8_references: mapping.has_version_8_references,
             is_from_results: mapping.is_from_results,
             reference_errors: Vec::new(),
-            latest_date: Default::default(),
+            dates: HashMap::new(),
             // A table that grows needs its old and its new memory at once.
             reference_lines: HashMap::with_capacity(
                 columns.reference_index.map_or(0, |_| expected_row_count),
@@ -168,14 +169,16 @@ impl<'a> RowParser<'a> {
             .enumerate()
         {
             let value = table.get_field(index);
-            let time = match role {
-                Role::ExecutionDate if value == self.latest_date.0 => self.latest_date.1,
-                _ => (self.checker.check_value(role, value))
-                    .map_err(|reason| anyhow!("{name} {value:?} {reason}"))?,
-            };
-            if time.is_some() {
-                value.clone_into(&mut self.latest_date.0);
-                self.latest_date.1 = time;
+            if matches!(role, Role::ExecutionDate)
+                && let Some(&time) = self.dates.get(value)
+            {
+                execution_time = execution_time.max(Some(time));
+                continue;
+            }
+            let time = (self.checker.check_value(role, value))
+                .map_err(|reason| anyhow!("{name} {value:?} {reason}"))?;
+            if let Some(time) = time.filter(|_| self.dates.len() < MAX_CACHED_DATE_COUNT) {
+                self.dates.insert(value.into(), time);
             }
             execution_time = execution_time.max(time);
         }
