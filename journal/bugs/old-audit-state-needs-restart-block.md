@@ -6,4 +6,5 @@
 
 **Cause.** That release saved no `restart_pins`, and only a passed audit does.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** It has no test. The old state does not show whether its audit had `--restarts`. The audited block's view could replace the pruned header,
+but the chain of a competing restart has such views too, and would then pass.

@@ -6,4 +6,5 @@
 
 **Cause.** That file has the reversed set, so the restored members count as retired peers.
 
-**Open.** No fix was tried, and it has no test.
+**Open.** Step 1 of the manual now renames the file, and a failed `plan` says so. It has no test.
+A validator cannot do that by itself: it sees the same after a replaced disk, while the later epoch still runs, and would then trust retired keys.

@@ -9,18 +9,16 @@
 **Fix.** Whoever holds a quorum of retired keys can sign the same records, so they are still not adopted. The validator exits with code 78 if all of these hold:
 
 - More than f connected peers state the records, and at least two. f is the lower one of the own set and of the signers' set.
-- One of those peers is a member of the own set.
 - At most f of the signers are members that are connected in the own incarnation.
 
-After one peer has stated such records, removed validators become peers again, so that they can confirm them. If the members have ever changed, a start waits for the unconnected ones, since the reversed members can reach each other first.
+After one peer has stated such records, removed validators become peers again, so that they can confirm them. If the members have ever changed, a start waits for them, since the reversed members can reach each other first.
 
 **Failed attempt.** The wait first ignored recovery responses. The simulator's checker refused that, because a response can reveal a rolled-back WAL. Requests are now withheld instead.
 
-**Cost.** In a network whose members have changed, a start takes up to 2.5 s longer while a member is down, and up to 10.5 s while a peer has another incarnation.
-A faulty member that also holds the voting and transport keys of enough removed validators can stop the others, until their operators block it.
+**Cost.** In a network whose members have changed, a start takes longer, and enough retired keys can stop validators. [The later fix](reversed-members-fork-after-key-rotation.md) has the figures.
 
 **What no rule can fix.** Reversed members that reach at most one validator of the current chain see exactly what one faulty member with retired keys can show them. They continue until their operators stop them.
 
-**Test.** `reversed_members_stop_although_they_reach_each_other_before_the_signers`, `neither_one_member_nor_removed_validators_stop_the_others_with_retired_keys`. The random restarts of the simulator now also reverse additions and removals.
+**Test.** `reversed_members_stop_although_they_reach_each_other_before_the_signers`, `one_peer_with_retired_keys_neither_stops_the_others_nor_delays_them_by_10_s`. The random restarts of the simulator now also reverse additions and removals.
 
 **Expected failure.** `reversed_members_serve_nothing_while_they_reach_no_signer`.

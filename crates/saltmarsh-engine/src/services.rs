@@ -40,8 +40,8 @@ pub struct Services {
     /// The latest recovery nonce of each peer, which identifies its process.
     pub(crate) peer_process_ids: Mutex<ProcessIds>,
     pub(crate) is_incarnation_confirmed: AtomicBool,
-    /// Whether a peer of another incarnation is connected.
-    pub(crate) has_foreign_peers: AtomicBool,
+    /// Whether a peer of another incarnation is connected, and its records are not yet refused.
+    pub(crate) has_unresolved_peers: AtomicBool,
     pub(crate) has_fork_evidence: AtomicBool,
     pub(crate) is_serving: AtomicBool,
     pub(crate) may_regain_pruned_history: AtomicBool,

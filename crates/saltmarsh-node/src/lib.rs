@@ -36,8 +36,9 @@ pub use hooks::{HookContext, NodeHooks};
 pub use keys::{KeyDirectory, KeyRetirement, NodeKeys};
 pub use logging::{finish_logging, init_logging};
 pub use runtime::{
-    REPLICATION_KEY_FILE_NAME, RunningNode, open_stopped_validator, raise_open_file_limit,
-    read_restart_file, store_restart_history,
+    REPLICATION_KEY_FILE_NAME, RunningNode, is_restart_disputed, open_stopped_validator,
+    raise_open_file_limit, read_later_peers, read_restart_file, read_reversed_peers,
+    store_restart_history,
 };
 #[cfg(feature = "hooks")]
 pub use runtime::{run_node as run_node_with_hooks, start_node as start_node_with_hooks};

@@ -86,7 +86,7 @@ impl ChainStores {
             relay_channel: Default::default(),
             peer_process_ids: Default::default(),
             is_incarnation_confirmed: false.into(),
-            has_foreign_peers: false.into(),
+            has_unresolved_peers: false.into(),
             has_fork_evidence: false.into(),
             is_serving: false.into(),
             may_regain_pruned_history: own_id.is_some().into(),

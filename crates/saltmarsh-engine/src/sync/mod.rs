@@ -263,7 +263,8 @@ impl Synchronizer {
     /// Reports that `message` to `peer` was dropped. A dropped response, such as the refusal of a
     /// retransmission during a slow upload, does not affect this validator's request to `peer`.
     pub fn handle_unsent_message(&mut self, now: Now, peer: ValidatorId, message: &SyncMessage) {
-        if matches!(message, SyncMessage::Request { .. }) {
+        if let SyncMessage::Request { id, .. } = *message {
+            (self.restart_exchange).handle_unsent_request(now.monotonic, peer, id);
             self.handle_disconnected(now, peer);
         }
     }
@@ -277,8 +278,8 @@ impl Synchronizer {
     /// Lists the connected peers of other incarnations. They are asked for their restart records.
     pub fn set_foreign_peers(&mut self, peers: impl IntoIterator<Item = ValidatorId>) {
         self.restart_exchange.set_peers(peers);
-        let has_peers = self.restart_exchange.has_peers();
-        (self.services.has_foreign_peers).store(has_peers, Ordering::Release);
+        let has_peers = self.restart_exchange.has_unresolved_peers();
+        (self.services.has_unresolved_peers).store(has_peers, Ordering::Release);
     }
 
     /// Reports the number of a follower's configured sources.

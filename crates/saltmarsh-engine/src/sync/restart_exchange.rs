@@ -3,7 +3,7 @@
 //! Any peer can claim another incarnation, so a failure costs that peer nothing. An exchange starts
 //! every `lag_timeout`, with a random peer. Exchanges run concurrently, so a slow one delays no other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use crate::{EngineError, LaterIncarnation};
 
 /// Bounds a member's entry in a transition, with its signature, for the read grant.
 const MEMBER_BYTES: usize = 8 << 10;
+const RESEND_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -66,6 +67,8 @@ pub(super) struct RestartExchange {
     /// The connected peers of other incarnations, each with the time from which it may be asked.
     peers: BTreeMap<ValidatorId, Duration>,
     exchanges: BTreeMap<ValidatorId, Exchange>,
+    /// The `peers` whose records were outdated, competing or invalid.
+    refused_peers: BTreeSet<ValidatorId>,
     disputed: DisputedRestarts,
     next_start_at: Duration,
 }
@@ -77,6 +80,7 @@ impl RestartExchange {
             random: ChaCha8Rng::seed_from_u64(!seed),
             peers: BTreeMap::new(),
             exchanges: BTreeMap::new(),
+            refused_peers: BTreeSet::new(),
             disputed: DisputedRestarts::default(),
             next_start_at: Duration::ZERO,
         }
@@ -86,10 +90,22 @@ impl RestartExchange {
         let get_entry = |peer| (peer, self.peers.get(&peer).copied().unwrap_or_default());
         self.peers = peers.into_iter().map(get_entry).collect();
         (self.disputed).retain_peers(|peer| self.peers.contains_key(&peer));
+        (self.refused_peers).retain(|peer| self.peers.contains_key(peer));
     }
 
-    pub fn has_peers(&self) -> bool {
-        !self.peers.is_empty()
+    /// Whether a connected peer may still show that the own chain is reversed.
+    pub fn has_unresolved_peers(&self) -> bool {
+        (self.peers.keys()).any(|peer| !self.refused_peers.contains(peer))
+    }
+
+    /// Repeats an exchange whose request `id` was not sent, as before the sync lane has connected.
+    pub fn handle_unsent_request(&mut self, now: Duration, peer: ValidatorId, id: u64) {
+        if let Some(exchange) = self.exchanges.get(&peer)
+            && exchange.request_id == id
+        {
+            self.exchanges.remove(&peer);
+            (self.peers.entry(peer)).and_modify(|due_at| *due_at = now + RESEND_DELAY);
+        }
     }
 
     /// Whether a connected peer states records that only keys which may be retired have signed.
@@ -153,8 +169,10 @@ impl RestartExchange {
         if !matches!(failure, Failure::Outdated | Failure::Unavailable) {
             tracing::warn!(peer = peer.0, cause = %failure, "refusing the incarnation of a peer");
         }
-        if let Failure::Disputed { restart, .. } = failure {
-            self.disputed.insert_restart(peer, &restart);
+        match failure {
+            Failure::Disputed { restart, .. } => self.disputed.insert_restart(peer, &restart),
+            Failure::Unavailable => {}
+            _ => drop(self.refused_peers.insert(peer)),
         }
         Ok(())
     }

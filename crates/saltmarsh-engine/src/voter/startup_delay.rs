@@ -1,7 +1,7 @@
 //! Delays the recovery (R3) of a started validator while a restart may have reversed its membership (R8).
 //!
 //! A quorum includes a signer of any restart only if the members have never changed. Otherwise the
-//! members that are not yet connected get time to state one.
+//! validators of earlier sets get time to state one, even if every member is connected.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,10 +11,11 @@ use saltmarsh_types::{ValidatorId, ValidatorSet};
 
 use crate::Chain;
 
-/// The time that the other members get to connect, from the first one's message.
+/// The time that the other validators get to connect, from the first one's message.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same, once a peer of another incarnation is connected. Any faulty peer can cause this wait.
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same, while the records of a peer of another incarnation are pending or disputed. Any faulty
+/// peer can cause this wait, so it must let finality resume within 10 s.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct StartupDelay {
@@ -54,14 +55,11 @@ impl StartupDelay {
             return;
         }
         let services = chain.services();
-        let timeout = match services.has_foreign_peers.load(Ordering::Acquire) {
+        let timeout = match services.has_unresolved_peers.load(Ordering::Acquire) {
             true => EXCHANGE_TIMEOUT,
             false => CONNECTION_TIMEOUT,
         };
-        let positions = services.peer_positions.lock();
-        self.has_ended = now >= *self.started_at.get_or_insert(now) + timeout
-            || list_ids(chain.validators())
-                .all(|id| Some(id) == services.own_id || positions.contains_key(&id));
+        self.has_ended = now >= *self.started_at.get_or_insert(now) + timeout;
     }
 }
 

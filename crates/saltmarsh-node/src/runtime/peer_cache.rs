@@ -14,8 +14,31 @@ use saltmarsh_types::{Genesis, ValidatorSet};
 use crate::keys::KeyDirectory;
 
 const FILE_NAME: &str = "peers.json";
+/// The latest known set that a restart has reversed. Its members are told of that restart.
+const REVERSED_FILE_NAME: &str = "reversed-peers.json";
 
+/// Returns the set in `file_name` if it is of the network of `current`.
+fn read_set(keys: &KeyDirectory, file_name: &str, current: &ValidatorSet) -> Option<ValidatorSet> {
+    let set: ValidatorSet = read_json(&keys.path().join(file_name)).ok()?;
+    (set.network_id() == current.network_id()).then_some(set)
+}
+
+/// Returns the cached set if it is neither `current` nor of an earlier epoch.
+pub fn read_later_peers(keys: &KeyDirectory, current: &ValidatorSet) -> Option<ValidatorSet> {
+    read_set(keys, FILE_NAME, current)
+        .filter(|set| set.epoch() >= current.epoch() && set.digest() != current.digest())
+}
+
+/// Returns the saved set of a reversed chain of the network of `current`.
+pub fn read_reversed_peers(keys: &KeyDirectory, current: &ValidatorSet) -> Option<ValidatorSet> {
+    read_set(keys, REVERSED_FILE_NAME, current)
+}
+
+/// Replaces the cached set with `set` after a restart, and keeps a later one as reversed.
 pub(super) fn replace_peer_cache(keys: &KeyDirectory, set: &ValidatorSet) -> Result<(), FileError> {
+    if let Some(reversed_set) = read_later_peers(keys, set) {
+        write_json(&keys.path().join(REVERSED_FILE_NAME), &reversed_set)?;
+    }
     write_json(&keys.path().join(FILE_NAME), set)
 }
 

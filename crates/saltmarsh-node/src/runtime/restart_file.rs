@@ -4,6 +4,7 @@
 use std::io::ErrorKind;
 
 use saltmarsh_api::files::{FileError, read_bytes, read_json, replace_file, write_json};
+use saltmarsh_engine::EngineError;
 use saltmarsh_storage::{BlockStore, RestartConfig};
 use saltmarsh_types::{Decode, Encode, MAX_RESTART_HISTORY_BYTES, RestartHistory, ValidatorSet};
 
@@ -14,6 +15,30 @@ use crate::keys::KeyDirectory;
 const FILE_NAME: &str = "restarts.bin";
 /// The validator set that signed the records. An old data directory lacks it.
 const SIGNERS_FILE_NAME: &str = "restart-signers.json";
+/// Exists from an exit for a disputed restart until the validator serves again.
+const DISPUTE_FILE_NAME: &str = "disputed-restart";
+
+/// Whether the stored chain may be reversed, although no stored record shows that.
+pub fn is_restart_disputed(keys: &KeyDirectory) -> bool {
+    keys.path().join(DISPUTE_FILE_NAME).exists()
+}
+
+pub(super) fn save_dispute(keys: &KeyDirectory, error: &EngineError) {
+    let path = keys.path().join(DISPUTE_FILE_NAME);
+    if matches!(error, EngineError::DisputedRestart { .. })
+        && let Err(error) = replace_file(&path, error.to_string().as_bytes())
+    {
+        tracing::warn!(%error, "cannot save the disputed restart; do not run `retire-keys`");
+    }
+}
+
+pub(super) fn remove_dispute(keys: &KeyDirectory) {
+    if is_restart_disputed(keys)
+        && let Err(error) = std::fs::remove_file(keys.path().join(DISPUTE_FILE_NAME))
+    {
+        tracing::warn!(%error, "cannot remove {DISPUTE_FILE_NAME} from key_directory");
+    }
+}
 
 /// Returns the records in `keys`, with the sets that can verify them. One of those is `cached_set`.
 pub(super) fn read_restart_config(

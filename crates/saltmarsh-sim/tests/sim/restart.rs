@@ -818,20 +818,35 @@ fn reversed_members_serve_nothing_while_they_reach_no_signer() {
     assert!(!has_served, "the reversed members serve their chain");
 }
 
-/// Validator 2 has used the keys of the removed validators, or they have used its retired key.
+/// Signer 2 is down, so only removed validators state the restart. The checker fails if 3, 4 or 5 serves or votes.
 #[test]
-fn neither_one_member_nor_removed_validators_stop_the_others_with_retired_keys() {
-    for stating_nodes in [&[2][..], &[0, 1]] {
+fn reversed_members_stop_although_they_reach_only_removed_signers() {
+    let mut cluster = reverse_replacement();
+    for node in [0, 1, 3, 4, 5] {
+        cluster.start_node(node);
+    }
+    cluster.wait_until(TIMEOUT, |cluster| {
+        (3..6).all(|node| !cluster.is_running(node))
+    });
+}
+
+/// A member or a removed validator has used the retired keys of the others.
+#[test]
+fn one_peer_with_retired_keys_neither_stops_the_others_nor_delays_them_by_10_s() {
+    for stating_node in [2, 0] {
         let mut cluster = reverse_replacement();
         // The checker knows the restart, which these nodes cannot tell from a forged one.
         (3..6).for_each(|node| cluster.mark_byzantine(node));
-        (stating_nodes.iter().copied().chain(3..6)).for_each(|node| cluster.start_node(node));
-        cluster.run_for(TIMEOUT);
-        let is_serving = |node| {
-            cluster
-                .get_services(node)
-                .is_some_and(|services| services.is_serving())
-        };
-        assert!((3..6).all(is_serving));
+        for node in [stating_node, 3, 4, 5] {
+            cluster.start_node(node);
+        }
+        for duration in [Duration::from_secs(9), TIMEOUT] {
+            cluster.run_for(duration);
+            assert!((3..6).all(|node| {
+                cluster
+                    .get_services(node)
+                    .is_some_and(|services| services.is_serving())
+            }));
+        }
     }
 }

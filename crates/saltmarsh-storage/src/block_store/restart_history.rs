@@ -78,18 +78,22 @@ fn verify_history(
     history: &RestartHistory,
     signer_sets: &[ValidatorSet],
 ) -> Result<Result<(), RestartRecordError>> {
-    let mut own_sets = (signer_sets.iter()).filter(|set| *set.network_id() == directory.network_id);
-    if own_sets.any(|set| history.verify_signatures(set).is_ok()) {
-        return Ok(Ok(()));
-    }
     let epoch = history.signer_epoch();
+    let mut failure = RestartRecordError::UnknownEpoch(epoch);
+    for set in (signer_sets.iter()).filter(|set| *set.network_id() == directory.network_id) {
+        match history.verify_signatures(set) {
+            Ok(()) => return Ok(Ok(())),
+            Err(cause) if set.epoch() == epoch => failure = cause,
+            Err(_) => {}
+        }
+    }
     let signers = match epoch.0 {
         0 => Some(genesis_set.clone()),
         _ => read_validator_set_file(directory, epoch.0)?,
     };
     Ok(match signers {
         Some(signers) => history.verify_signatures(&signers),
-        None => Err(RestartRecordError::UnknownEpoch(epoch)),
+        None => Err(failure),
     })
 }
 

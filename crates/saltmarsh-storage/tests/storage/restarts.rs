@@ -315,6 +315,16 @@ fn directory_below_the_signers_epoch_takes_the_records_unless_it_would_lose_its_
 }
 
 #[test]
+fn directory_below_the_signers_epoch_refuses_records_that_the_given_signers_disprove() {
+    let mut bytes = add_restart(&RestartHistory::default(), 24).to_bytes();
+    let index = bytes.len() - 20;
+    bytes[index] ^= 1;
+    let history = RestartHistory::from_bytes(bytes).unwrap();
+    let result = apply_history(&create_directory(9), &history, WalPolicy::Keep);
+    assert!(matches!(result, Err(StorageError::UnverifiedRestarts(_))));
+}
+
+#[test]
 fn lost_or_damaged_file_costs_no_block_although_the_restart_block_is_absent() {
     let empty = RestartHistory::default();
     let history = add_record(

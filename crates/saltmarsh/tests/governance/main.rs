@@ -7,6 +7,7 @@ mod load;
 mod membership;
 mod network;
 mod protocol;
+mod restarts;
 mod rotation;
 #[path = "../support/workspace.rs"]
 mod workspace;

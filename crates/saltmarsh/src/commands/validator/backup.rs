@@ -8,7 +8,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use saltmarsh_crypto::{Digest, hash_bytes};
 use saltmarsh_node::{
-    ArchiveStore, KeyDirectory, NodeConfig, read_clocks, read_json, read_restart_file,
+    ArchiveStore, KeyDirectory, NodeConfig, is_restart_disputed, read_clocks, read_json,
+    read_restart_file,
 };
 use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, Lookup, ObjectStore, SnapshotStore,
@@ -119,6 +120,10 @@ pub fn check_keys(
     epoch: Epoch,
 ) -> Result<Vec<Validator>> {
     config.check_outside_data_directory("the backup", directory)?;
+    ensure!(
+        !is_restart_disputed(&KeyDirectory::new(&config.key_directory)),
+        "peers have stated a restart that can make earlier keys current again; follow \"Restart records\" in docs/operators/recovery.md, and try again once the validator is ready"
+    );
     let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
     let genesis = read_json(&config.genesis_file)?;
     let store = BlockStore::open(file_system.clone(), &genesis, BlockStoreConfig::default())?;

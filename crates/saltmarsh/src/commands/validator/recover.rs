@@ -2,6 +2,7 @@
 
 mod archive;
 mod earlier;
+mod later_members;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -50,6 +51,9 @@ pub enum Step {
         /// Sign although too few WALs are intact, or the archive has later blocks. Acknowledged transfers may be reversed
         #[arg(long)]
         accept_data_loss: bool,
+        /// Confirm that these validators, whose admission the restart reverses, are stopped for good. `plan` lists them
+        #[arg(long, value_name = "IDS", value_delimiter = ',')]
+        confirm_stopped: Vec<u32>,
         #[arg(long, default_value = ".", value_name = "DIR")]
         output_directory: PathBuf,
     },
@@ -109,6 +113,7 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             reports,
             block,
             accept_data_loss,
+            confirm_stopped,
             output_directory,
         } => {
             let (plan, archived_header) = show_plan(&mut validator, config, &reports)?;
@@ -127,6 +132,7 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                     header.height
                 );
             }
+            later_members::check_confirmation(&validator, config, &plan, &confirm_stopped)?;
             let min_time_ms = plan.find_min_publication_time_ms();
             let client_time_ms =
                 plan.find_client_expiry_time_ms(validator.validators().parameters());
@@ -207,7 +213,8 @@ fn show_plan(
     arguments: &ReportArguments,
 ) -> Result<(RestartPlan, Option<Box<Header>>)> {
     let reports = read_reports(arguments)?;
-    let plan = validator.build_plan(&reports)?;
+    let plan = validator.build_plan(&reports);
+    let plan = plan.inspect_err(|_| later_members::print_cache_advice(validator, config))?;
     for report in reports.iter().map(|signed| &signed.report) {
         let time = format_timestamp(report.timestamp_ms);
         print_field(
@@ -254,6 +261,7 @@ fn show_plan(
             archived_header = Some(header);
         }
     }
+    later_members::print_warning(validator, config, &plan)?;
     if !list_ids(Some(ReportStatus::Outdated)).is_empty() {
         print_line!(
             "An outdated report does not count as intact, because its validator has not seen the latest process of \
