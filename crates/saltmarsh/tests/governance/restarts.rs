@@ -3,6 +3,7 @@
 use std::fs;
 
 use saltmarsh_types::ValidatorSet;
+use serde_json::Value;
 
 use crate::network::{Network, select_validator, wait_until};
 
@@ -18,14 +19,32 @@ fn start_backed_up_network() -> Network {
     network
 }
 
-/// Stops all validators, restores the signers' backups, and returns the arguments of `recover sign`.
-fn plan_restart(network: &mut Network) -> String {
+fn wait_for_cached_epoch(network: &Network, epoch: u64) {
+    wait_until("each signer has cached the last set", || {
+        SIGNER_INDEXES.iter().all(|index| {
+            let path = format!("validators/{index}/keys/peers.json");
+            let cached_set = saltmarsh_node::read_json(&network.workspace.get_path(&path));
+            cached_set.is_ok_and(|set: ValidatorSet| set.epoch().0 == epoch)
+        })
+    });
+}
+
+/// Stops all validators, and restores the signers' backups.
+fn restore_backups(network: &mut Network) {
     network.cluster.stop_all();
-    let workspace = &network.workspace;
     for index in SIGNER_INDEXES {
         let directory = network.cluster.layout().get_data_directory(index);
         fs::remove_dir_all(&directory).unwrap();
-        fs::rename(workspace.get_path(&format!("old-{index}")), directory).unwrap();
+        let backup = network.workspace.get_path(&format!("old-{index}"));
+        fs::rename(backup, directory).unwrap();
+    }
+}
+
+/// Stops all validators, restores the signers' backups, and returns the arguments of `recover sign`.
+fn plan_restart(network: &mut Network) -> String {
+    restore_backups(network);
+    let workspace = &network.workspace;
+    for index in SIGNER_INDEXES {
         workspace.run_command(&format!("{} recover report", select_validator(index)));
     }
     let reports = "0.report 1.report 2.report";
@@ -91,13 +110,7 @@ fn reversed_quorum_needs_a_confirmation_and_learns_of_the_restart() {
     // The client may lose every validator that it knows before it has the result.
     (network.workspace).run_program(&format!("governance submit proposal.json {approvals}"));
     crate::wait_until_auditable(&network, 4, 2);
-    wait_until("each signer has cached the last set", || {
-        SIGNER_INDEXES.iter().all(|index| {
-            let path = format!("validators/{index}/keys/peers.json");
-            let cached_set = saltmarsh_node::read_json(&network.workspace.get_path(&path));
-            cached_set.is_ok_and(|set: ValidatorSet| set.epoch().0 == 2)
-        })
-    });
+    wait_for_cached_epoch(&network, 2);
     let sign_arguments = plan_restart(&mut network);
     network.workspace.assert_failure(
         &format!("{} {sign_arguments}", select_validator(0)),
@@ -108,4 +121,30 @@ fn reversed_quorum_needs_a_confirmation_and_learns_of_the_restart() {
         &format!("{sign_arguments} --confirm-stopped 4"),
     );
     wait_for_disputed_exit(&mut network, 4);
+}
+
+#[test]
+fn restored_members_copy_the_history_although_their_cached_set_has_removed_them() {
+    let mut network = start_backed_up_network();
+    let read_tip_height = |network: &Network, directory: &str| {
+        let arguments = format!("audit {directory} --genesis genesis.json --json");
+        let output = network.workspace.run_program(&arguments);
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        report["tip_height"].as_u64()
+    };
+    let old_height = read_tip_height(&network, "old-1").unwrap();
+    wait_until("validator 2 has stored later blocks", || {
+        read_tip_height(&network, "validators/2/data") > Some(old_height + 20)
+    });
+    fs::remove_dir_all(network.workspace.get_path("old-2")).unwrap();
+    (network.workspace).run_command(&format!("{} backup old-2", select_validator(2)));
+    network.change_membership("--remove 0 1");
+    wait_for_cached_epoch(&network, 1);
+    restore_backups(&mut network);
+    for index in SIGNER_INDEXES {
+        network.cluster.start_validator(index).unwrap();
+    }
+    wait_until("validator 0 has blocks of the newest backup", || {
+        read_tip_height(&network, "validators/0/data") > Some(old_height)
+    });
 }
