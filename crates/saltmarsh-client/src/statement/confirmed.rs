@@ -2,7 +2,7 @@
 //! enough validators state them.
 
 use saltmarsh_api::{Cursor, MAX_PAGE_ENTRIES, StatementQuery, StatementResponse, paths};
-use saltmarsh_types::AccountId;
+use saltmarsh_types::{AccountId, ProtocolVersion};
 
 use crate::confirmation::{Confirmation, Demand};
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
@@ -82,8 +82,9 @@ impl Client {
             self.accept_height(page.finalized_height, query.min_height, &response)
                 .await?;
             let is_verified = self.shared.options.verify_proofs && self.pinned_validator.is_none();
-            if is_verified && query.to_time_ms > Some(self.shared.finality.get_latest_block().1) {
-                return Err(response.build_error("no final block has reached to_time_ms"));
+            if is_verified {
+                (self.check_page_times(&page, &query))
+                    .map_err(|reason| response.build_error(reason))?;
             }
             Ok(page)
         };
@@ -120,6 +121,31 @@ impl Client {
             .await?;
         let index = find_longest_confirmed(&pages, required_count);
         Ok(pages.swap_remove(index.expect("the demand includes a confirmed page")))
+    }
+
+    /// Keeps an entry from before protocol version 5 out of the period that has proofs.
+    fn check_page_times(
+        &self,
+        page: &StatementResponse,
+        query: &StatementQuery,
+    ) -> Result<(), String> {
+        let finality = &self.shared.finality;
+        let (_, latest_ms) = finality.get_latest_block();
+        if query.to_time_ms > Some(latest_ms) {
+            return Err("no final block has reached to_time_ms".into());
+        }
+        let upgrade = finality.find_upgrade(ProtocolVersion::V5);
+        for transfer in page.entries.iter().map(|entry| &entry.transfer) {
+            let later_upgrade = upgrade.filter(|&(height, _)| transfer.cursor.height <= height);
+            let max_time_ms = later_upgrade.map_or(latest_ms, |(_, time_ms)| time_ms);
+            if !(query.from_time_ms.unwrap_or(0)..=max_time_ms).contains(&transfer.timestamp_ms) {
+                return Err(format!(
+                    "timestamp_ms of entry {} is before from_time_ms, or after that of a later block",
+                    transfer.cursor
+                ));
+            }
+        }
+        Ok(())
     }
 }
 

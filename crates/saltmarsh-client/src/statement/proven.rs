@@ -15,6 +15,7 @@ use saltmarsh_api::{
 };
 use saltmarsh_types::{AccountId, Cursor, Height, ParticipantId, RangeReceipt, RangeSubject};
 
+use super::confirmed::is_open_ended;
 use crate::confirmation::Confirmation;
 use crate::hedge::ReadPolicy;
 use crate::ranges::{RangeEnd, RangeReader, RangeStart};
@@ -81,11 +82,16 @@ impl Client {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        let latest_height = self.wait_for_bounds(query).await?;
+        let mut latest_height = self.wait_for_bounds(query).await?;
         let first = match self.find_first_proven_cursor() {
             Some(first) => first,
             None => {
-                let read = self.get_confirmed_statement(account, query, Confirmation::Configured);
+                // Only a recent block shows that no withheld upgrade precedes the present.
+                let confirmation = match is_open_ended(&query) && !self.has_recent_block() {
+                    true => Confirmation::Full,
+                    false => Confirmation::Configured,
+                };
+                let read = self.get_confirmed_statement(account, query, confirmation);
                 let statement = read.await?;
                 // The statement's certificates reveal an upgrade that its server had withheld.
                 match self.find_first_proven_cursor() {
@@ -94,6 +100,11 @@ impl Client {
                 }
             }
         };
+        if is_open_ended(&query) && latest_height < first.height {
+            // A server must not end the statement before the blocks that need a proof.
+            let query = build_height_query(first.height..=first.height);
+            latest_height = self.wait_for_bounds(query).await?;
+        }
         let heights = self.resolve_heights(account, query, latest_height).await?;
         let Some((from_height, to_height)) = heights else {
             // An honest server names the contradiction in its error.

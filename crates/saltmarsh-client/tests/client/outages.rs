@@ -180,3 +180,24 @@ async fn only_the_503_of_a_proxy_without_a_server_counts_as_a_stopped_validator(
     let result = create_client(&fixture, options).get_account(PAYEE).await;
     assert!(result.is_err(), "{result:?}");
 }
+
+/// The hidden blocks could contain an upgrade, after which a statement needs a proof.
+#[tokio::test]
+async fn one_server_without_a_recent_block_supplies_no_unproven_statement_up_to_the_present() {
+    let parameters = types::Parameters {
+        block_interval_ms: 100,
+        max_clock_skew_ms: 2000,
+        ..Default::default()
+    };
+    let fixture = Fixture::start_with_parameters(&[0; 4], parameters, |_| {}).await;
+    fixture.settle_amounts(&[5]).await;
+    tokio::time::sleep(Duration::from_millis(2200)).await;
+    fixture.settle_amounts(&[1]).await;
+    fixture.network.set_behavior([0], Behavior::HideLaterBlocks);
+    let client = create_client(&fixture, build_options(&fixture, 1));
+    let result = client.get_statement(PAYEE, StatementQuery::default()).await;
+    assert!(
+        matches!(result, Err(ClientError::Unconfirmed { .. })),
+        "{result:?}"
+    );
+}

@@ -266,6 +266,33 @@ async fn one_server_cannot_forge_a_statement_by_refusing_its_proof_or_understati
     check_statement(&network, &client.await, query).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn entry_from_before_the_upgrade_cannot_have_a_later_timestamp() {
+    let network = start_network_with_rare_checkpoints(ProtocolVersion::V4);
+    let bank = load_participant(&network, 0);
+    let old_height = send_mixed_batch(&bank).await.cursor.height;
+    upgrade_to_version_5(&network);
+    let timestamp_ms = send_mixed_batch(&bank).await.timestamp_ms;
+    let postdate_entries = move |url, request| async move {
+        let (mut head, body) = forward_request(url, request, false).await?.into_parts();
+        let mut body = body.collect().await?.to_bytes();
+        if let Ok(mut page) = serde_json::from_slice::<StatementResponse>(&body) {
+            for entry in &mut page.entries {
+                entry.transfer.timestamp_ms = timestamp_ms;
+            }
+            body = serde_json::to_vec(&page)?.into();
+            head.headers.remove(http::header::CONTENT_LENGTH);
+        }
+        Ok(Response::from_parts(head, Full::new(body)))
+    };
+    let client = connect_to_one_server(&network, TIMEOUT, postdate_entries).await;
+    let result = client
+        .get_statement(ACCOUNT, build_query_until(old_height))
+        .await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("timestamp_ms"), "{error}");
+}
+
 /// The server states no height above the one that the client has saved, which it has not verified.
 #[tokio::test(flavor = "multi_thread")]
 async fn saved_min_height_does_not_hide_the_upgrade_that_makes_a_statement_provable() {
