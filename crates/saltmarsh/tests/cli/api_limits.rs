@@ -156,6 +156,37 @@ fn trailers_stay_within_the_memory_bound() {
     }
 }
 
+/// Each path in the header table is a slice of the buffer that has received its request.
+#[test]
+fn header_tables_stay_within_the_memory_bound() {
+    const REQUEST_COUNT: usize = 100;
+    let (network, address) = start_validator();
+    let (initial_bytes, token) = (read_peak_memory_bytes(&network), read_token(&network));
+    // HPACK for GET, http, a path with indexing, and a `via` field of 16,000 bytes.
+    let mut fields = b"\x82\x86\x44\x02/a\x0f\x2d\x7f\x81\x7c".to_vec();
+    fields.extend([b'a'; 16_000]);
+    let mut input = encode_stalled_requests(1, &token);
+    // With a window, the requests end.
+    input.extend(encode_initial_window(u8::MAX));
+    for index in 1..=REQUEST_COUNT as u32 {
+        input.extend(encode_frame(
+            HEADERS,
+            END_STREAM | END_HEADERS,
+            2 * index + 1,
+            &fields,
+        ));
+    }
+    input.extend(encode_frame(PING, 0, 0, &[0; 8]));
+    let _connections = Vec::from_iter((0..200).map(|index| {
+        let mut connection = Http2Connection::connect(address);
+        let is_open = connection.exchange_frames(input.clone(), [PING, ACK], 1) == 1;
+        assert!(is_open || index > 0);
+        connection
+    }));
+    let added_bytes = read_peak_memory_bytes(&network) - initial_bytes;
+    assert!(added_bytes < MAX_MEMORY_BYTES, "{added_bytes}");
+}
+
 /// Each segment that the server reads has a buffer of its own.
 #[test]
 fn slow_bodies_of_session_requests_stay_within_the_memory_bound() {
