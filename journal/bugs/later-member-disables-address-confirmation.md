@@ -6,6 +6,6 @@
 
 **Cause.** The rule counts only the validators of the set that the client has verified, which is that of genesis in a new process.
 
-**Open.** No fix was tried.
+**Fix.** The rule counts every configured validator that is not known to be removed, also one whose URL only a later epoch has. The probe asks such a validator once the transitions name it.
 
-**Expected failure.** `participant_that_lists_a_later_member_sends_no_token_to_a_previous_address`.
+**Test.** `participant_that_lists_a_later_member_sends_no_token_to_a_previous_address`.

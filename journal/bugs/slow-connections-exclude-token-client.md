@@ -6,6 +6,6 @@
 
 **Cause.** The timeout of the probes that confirm an address is fixed, and each retry opens new connections.
 
-**Open.** No fix was tried.
+**Fix.** If the answers are required, the probe waits for 9 s, which is nearly as long as a server keeps a connection without a token. A refusal with silent validators now takes that long.
 
-**Expected failure.** `participant_without_urls_reads_although_each_response_takes_over_2_s`.
+**Test.** `participant_without_urls_reads_although_each_response_takes_over_2_s`.

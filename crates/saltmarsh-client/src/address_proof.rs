@@ -4,6 +4,7 @@
 //! A retired key could sign a previous address, so the client first asks the other validators for
 //! their transitions. See `journal/token-address-proof.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,12 +19,15 @@ use tokio::time::Instant;
 
 use crate::backoff::create_generator;
 use crate::client::SharedState;
+use crate::confirmation::is_removed;
 use crate::endpoint::{AddressVerifier, Endpoint, VerificationError};
 use crate::finality::build_transition_request;
 use crate::{Client, ClientError, Request};
 
 /// How long a new connection waits for the epochs of the other validators.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replaces [`PROBE_TIMEOUT`] if the connection fails without those epochs. It ends before the verification does.
+const REQUIRED_PROBE_TIMEOUT: Duration = Duration::from_secs(9);
 /// How long further connections rely on those epochs.
 const PROBE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long the open connections get to supply a recent block, which makes a probe unnecessary.
@@ -164,14 +168,14 @@ impl Client {
     }
 
     /// Follows the transitions of the endpoints, until f + 1 have proven their addresses and have no
-    /// later ones, all have answered or failed, or each has had [`PROBE_TIMEOUT`] to answer.
+    /// later ones, all have answered or failed, or the timeout has passed.
     ///
     /// The last two cases fail for a participant's tokens, if the client lists enough validators for f + 1
     /// honest answers. An operator must be able to read a validator while the others are down.
     async fn probe_epochs(&self) -> Result<(), VerificationError> {
         let mut probed_at = self.shared.epochs_probed_at.lock().await;
-        let endpoints = self.shared.dispatch.pool.list_endpoints();
-        if endpoints.len() < MIN_ANSWER_COUNT
+        let pool = &self.shared.dispatch.pool;
+        if (pool.list_endpoints().len() < MIN_ANSWER_COUNT && !self.requires_probe_answers())
             || self.has_recent_block()
             || probed_at.is_some_and(|time| time.elapsed() < PROBE_LIFETIME)
             || self.refresh_latest_block().await
@@ -183,15 +187,10 @@ impl Client {
             self.download_transitions(&probe, signed.proof.epoch)
                 .await
                 .ok()?;
-            let is_configured = self
-                .shared
-                .dispatch
-                .pool
-                .has_configured_url(probe.validator);
+            let is_configured = pool.has_configured_url(probe.validator);
             (is_configured || self.check_proof(&probe, &signed).is_ok()).then_some(())
         };
-        let mut unasked = endpoints.to_vec();
-        unasked.shuffle(&mut create_generator());
+        let mut asked = BTreeSet::new();
         let (mut attempts, mut answer_count) = (FuturesUnordered::new(), 0);
         let (mut spare_count, started_at) = (SPARE_ENDPOINT_COUNT, Instant::now());
         let mut asked_at = started_at;
@@ -200,19 +199,25 @@ impl Client {
             if answer_count >= required_count {
                 break;
             }
+            // The transitions can add endpoints.
+            let mut unasked = pool.list_endpoints().to_vec();
+            unasked.retain(|endpoint| !asked.contains(&endpoint.validator));
+            unasked.shuffle(&mut create_generator());
             while answer_count + attempts.len() < required_count + spare_count
                 && let Some(endpoint) = unasked.pop()
             {
+                asked.insert(endpoint.validator);
                 attempts.push(probe_endpoint(endpoint.build_probe()));
                 asked_at = Instant::now();
             }
             let deadline = match unasked.is_empty() {
+                true if self.requires_probe_answers() => started_at + REQUIRED_PROBE_TIMEOUT,
                 true => asked_at + PROBE_TIMEOUT,
                 false => started_at + FIRST_WAVE_TIMEOUT,
             };
             match tokio::time::timeout_at(deadline, attempts.next()).await {
                 Ok(Some(answer)) => answer_count += usize::from(answer.is_some()),
-                Err(_) if !unasked.is_empty() => spare_count = endpoints.len(),
+                Err(_) if !unasked.is_empty() => spare_count = asked.len() + unasked.len(),
                 Ok(None) | Err(_) if self.requires_probe_answers() => {
                     return Err(VerificationError::Unproven(format!(
                         "only {answer_count} of the required {required_count} validators confirm that the address is current"
@@ -226,8 +231,11 @@ impl Client {
     }
 
     fn requires_probe_answers(&self) -> bool {
-        let max_faulty = self.validator_set().max_faulty().max(1);
+        let members = self.validator_set();
+        // A validator that is no member yet counts, because a previous address can withhold its admission.
+        let validators = (self.shared.dispatch.pool.list_configured_validators())
+            .filter(|&validator| !validator.is_follower() && !is_removed(&members, validator));
         self.shared.options.credential_files.has_participant_tokens
-            && self.list_confirming_validators().len() > 2 * max_faulty
+            && validators.count() > 2 * members.max_faulty().max(1)
     }
 }

@@ -180,6 +180,11 @@ impl Pool {
         !self.inaccessible.contains(&validator)
     }
 
+    /// Includes the validators that have no endpoint yet, because only a later epoch has their URL.
+    pub fn list_configured_validators(&self) -> impl Iterator<Item = ValidatorId> {
+        self.configured.iter().map(|entry| entry.validator)
+    }
+
     pub fn list_endpoints(&self) -> Arc<[Arc<Endpoint>]> {
         self.endpoints.read().clone()
     }

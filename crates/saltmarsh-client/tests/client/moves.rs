@@ -278,30 +278,32 @@ fn load_client(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the previous address has the token")]
 async fn participant_that_lists_a_later_member_sends_no_token_to_a_previous_address() {
-    let (fixture, directory) = (start_network().await, tempfile::tempdir().unwrap());
+    let fixture = start_network().await;
     fixture.network.ledger.change_members(&[], 1);
     fixture.settle_amounts(&[1]).await;
     publish_address(&fixture, 3, 1);
     (fixture.network).set_behavior([PREVIOUS_INDEX], Behavior::SignGenesisAddress);
     fixture.network.set_behavior([0, 4], Behavior::Reset);
-    let client = load_client(
-        &fixture,
-        &directory,
-        Some(ParticipantId(0)),
-        &[0, 1, 4],
-        &[PREVIOUS_INDEX],
-    );
-    let _ = client.pin_validator(MOVED).get_account(PAYEE).await;
-    assert!(
-        !has_received_token(&fixture, PREVIOUS_INDEX),
-        "the previous address has the token"
-    );
+    for unconfigured_indexes in [&[PREVIOUS_INDEX][..], &[PREVIOUS_INDEX, 4]] {
+        let (participant, indexes) = (Some(ParticipantId(0)), [0, 1, 4]);
+        let directory = tempfile::tempdir().unwrap();
+        let client = load_client(
+            &fixture,
+            &directory,
+            participant,
+            &indexes,
+            unconfigured_indexes,
+        );
+        let _ = client.pin_validator(MOVED).get_account(PAYEE).await;
+        assert!(
+            !has_received_token(&fixture, PREVIOUS_INDEX),
+            "the previous address has the token"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "confirm that the address is current")]
 async fn participant_without_urls_reads_although_each_response_takes_over_2_s() {
     start_clock_ticks();
     let fixture = Fixture::start_with(&[2200; 4], |_| {}).await;
