@@ -8,6 +8,7 @@ use saltmarsh_api::{ParticipationResponse, Readiness, StatusResponse};
 use saltmarsh_client::{Client, ClientError};
 use saltmarsh_types::{Epoch, NetworkId, Validator, ValidatorId};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_timestamp, print_field};
@@ -16,6 +17,7 @@ use crate::output::{OutputArguments, format_timestamp, print_field};
 const MAX_PRINTED_FAILED_TERMS: usize = 5;
 /// How long the validators get to confirm the current set, before the set of any one is shown.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+const READINESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +35,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.all {
         return print_all_validators(&client, &arguments).await;
     }
-    let first_status = client.get_status().await?;
+    let first_status = match arguments.connection.validator {
+        Some(validator) => read_status(&client, &arguments.connection, validator).await?,
+        None => client.get_status().await?,
+    };
     let (status, participation) = match add_participation(&client, first_status).await {
         Err(error) if arguments.connection.validator.is_none() => {
             read_any_validator(&client).await.ok_or(error)?
@@ -90,6 +95,35 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
         print_field("network ID", status.network_id)
     })
+}
+
+/// A participant's token is not sent while too few validators confirm the address, as in an outage.
+/// The error then includes the public readiness.
+async fn read_status(
+    client: &Client,
+    connection: &ConnectionArguments,
+    validator: ValidatorId,
+) -> Result<StatusResponse> {
+    let error = match client.pin_validator(validator).get_status().await {
+        Ok(status) => return Ok(status),
+        Err(error) => error,
+    };
+    if error.code().is_none()
+        && let Some(member) = client.validator_set().find_member(validator)
+        && let Ok(public_client) = connection.build_candidate_client(member)
+        && let Ok(Ok(health)) = timeout(READINESS_TIMEOUT, public_client.get_health()).await
+        && health.readiness != Readiness::Ready
+    {
+        let height = (health.finalized_height).map(|height| format!(" at height {height}"));
+        let reason = health.reason.map(|reason| format!(" ({reason})"));
+        let [height, reason] = [height, reason].map(Option::unwrap_or_default);
+        let summary = format!(
+            "validator {validator} is {}{height}{reason}",
+            health.readiness
+        );
+        return Err(error).context(format!("{summary}, by its public readiness"));
+    }
+    Err(error.into())
 }
 
 fn print_leadership(participation: &ParticipationResponse) -> Result<()> {
@@ -190,7 +224,7 @@ async fn check_member(
             json,
         });
     }
-    let status = client.pin_validator(member.id).get_status().await?;
+    let status = read_status(client, connection, member.id).await?;
     check_identity(status.network_id, status.validator)?;
     let leader = status.leader.map(|leader| format!("leader {leader}, "));
     Ok(MemberReport {

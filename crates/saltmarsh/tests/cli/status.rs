@@ -49,3 +49,28 @@ fn shows_the_only_validator_that_runs() {
     let output = network.run_command("status --all --json");
     assert!(output.parse_json(1)[0]["finalized_height"].is_u64());
 }
+
+#[test]
+fn participant_without_urls_sees_the_readiness_of_the_last_running_validator() {
+    let mut network = Network::start(4);
+    std::fs::copy(
+        network.get_path("operator.token"),
+        network.get_path("bank.token"),
+    )
+    .unwrap();
+    let mut config = String::from("genesis_file = 'genesis.json'\nparticipant = 0\n");
+    for validator in 0..4 {
+        config += &format!("[[endpoint]]\nvalidator = {validator}\ntoken_file = 'bank.token'\n");
+    }
+    std::fs::write(network.get_path("bank.toml"), config).unwrap();
+    for index in 1..4 {
+        network.cluster.kill_validator(index);
+    }
+    wait_until(|| network.get_json("status --validator 0")["readiness"] == "stalled");
+    for selection in ["--all", "--validator 0"] {
+        let arguments = format!("status {selection} --timeout-s 5 --config bank.toml");
+        let output = network.run_command(&arguments);
+        output.assert_result(1, "stalled");
+        output.assert_result(1, "the token was not sent");
+    }
+}
