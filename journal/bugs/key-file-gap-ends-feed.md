@@ -6,4 +6,8 @@
 
 **Cause.** Those errors count as permanent.
 
-**Open.** No fix was tried, and it has no test.
+**Fix.** The failure is temporary if a key or passphrase file that the client has seen before is missing or empty, or changes during the load. A wrong path still fails at once.
+
+**Test.** `read_waits_while_the_key_file_is_missing_or_empty`.
+
+**Open.** A feed still ends between a rotation and the replacement of the key file. The server's refusal is the same as for a revoked key, for which waiting would hide the error. It has no test.

@@ -89,9 +89,18 @@ impl SessionKeySource {
         })
     }
 
+    /// Whether a file that existed at `known_version` is missing or empty, as during its replacement.
+    fn has_missing_contents(&self, known_version: SourceVersion) -> bool {
+        let paths = [Some(&self.location), self.passphrase_file.as_ref()];
+        (paths.into_iter().zip(known_version))
+            .filter_map(|(path, time)| time.and(path))
+            .any(|path| !path.metadata().is_ok_and(|file| file.len() > 0))
+    }
+
     /// Wrong PINs lock a token, so it returns `rejection` until the files change.
     fn load_key(
         &self,
+        known_version: SourceVersion,
         rejection: &mut Option<(SourceVersion, Refusal)>,
     ) -> Result<Arc<dyn Signer>, Refusal> {
         let version = self.read_version();
@@ -101,12 +110,16 @@ impl SessionKeySource {
         {
             return Err(refusal.clone());
         }
+        let has_missing_contents = self.has_missing_contents(known_version);
         let result = load_signer(&self.location, || match &self.passphrase_file {
             Some(path) => read_passphrase_file(path),
             None => Err(FileError::invalid(&self.location, "it requires passphrase_file").into()),
         });
-        result.map_err(Refusal::from).inspect_err(|refusal| {
+        result.map_err(|error| {
+            let mut refusal = Refusal::from(error);
+            refusal.is_temporary |= has_missing_contents || self.read_version() != version;
             *rejection = is_pin_rejection(&refusal.reason).then(|| (version, refusal.clone()));
+            refusal
         })
     }
 }
@@ -190,8 +203,8 @@ impl SessionKeys {
             && let latest_version = source.read_version()
             && (latest_version != *version || self.keys.lock().is_empty())
         {
-            let rejection = self.pin_rejection.clone();
-            let load_key = move || Ok(source.load_key(&mut rejection.lock()));
+            let (rejection, known_version) = (self.pin_rejection.clone(), *version);
+            let load_key = move || Ok(source.load_key(known_version, &mut rejection.lock()));
             match self
                 .runner
                 .run_signer(load_key)

@@ -103,6 +103,28 @@ async fn client_reads_its_key_file_again_after_a_failure() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn read_waits_while_the_key_file_is_missing_or_empty() {
+    let network = Network::start_without_tokens(1);
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let (key_file, saved_file) = (
+        file.key_file.clone().unwrap(),
+        network.get_path("saved.key"),
+    );
+    for is_empty in [false, true] {
+        let mut options = ClientOptions::from_file(&file).unwrap();
+        options.read_timeout = Duration::from_secs(2);
+        let client = Client::new(network.generated.genesis.clone(), options).unwrap();
+        fs::rename(&key_file, &saved_file).unwrap();
+        if is_empty {
+            saltmarsh_api::files::write_secret_file(&key_file, b"").unwrap();
+        }
+        let error = client.get_account(AccountId(0)).await.unwrap_err();
+        assert!(matches!(error, ClientError::Timeout { .. }), "{error}");
+        fs::rename(&saved_file, &key_file).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_rotations_do_not_displace_the_current_key() {
     let mut network = Network::start_without_tokens(1);
     network.cluster.stop_all();
