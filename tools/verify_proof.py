@@ -1955,8 +1955,15 @@ def binds_message(transfer: JsonObject, message: bytes, salt: bytes | None) -> b
     return bool(hash_parts(b"SM5:MESG", salt, message).hex() == transfer["message_digest"])
 
 
+def omit_accepted_holds(receipts: list[JsonObject]) -> list[JsonObject]:
+    """Return `receipts` without the holds whose acceptance is among them."""
+    cursors = {own.get("hold_cursor") for own in receipts if own["outcome"] == "settled"}
+    return [own for own in receipts if "{height}:{position}".format(**own) not in cursors]
+
+
 def find_violation(receipts: list[JsonObject], arguments: argparse.Namespace) -> str | None:
     """Return the requirement in `arguments` that `receipts` violate."""
+    receipts = omit_accepted_holds(receipts)
     payments = [receipt["transfer"] for receipt in receipts if is_payment(receipt)]
     if arguments.require_settled and not receipts:
         return "the file proves no transfer"
@@ -2018,8 +2025,8 @@ def format_report(report: JsonObject) -> Iterator[str]:
         )
         return
     receipts = report["receipts"]
-    held_count = sum(receipt["outcome"] == "held" for receipt in receipts)
-    rejected_count = sum(receipt["outcome"] != "settled" for receipt in receipts) - held_count
+    held_count = sum(receipt["outcome"] == "held" for receipt in omit_accepted_holds(receipts))
+    rejected_count = sum(receipt["outcome"] not in ("settled", "held") for receipt in receipts)
     if rejected_count:
         yield f"REJECTED: {rejected_count} of {len(receipts)} receipts in this valid proof"
     if held_count:

@@ -6,6 +6,6 @@
 
 **Cause.** It does not pair a hold with its acceptance.
 
-**Open.** No fix was tried.
+**Fix.** Both verifiers ignore a hold whose acceptance is in the same file, also with `--require-settled`.
 
-**Expected failure.** `verify_accepts_the_proof_of_an_accepted_hold`.
+**Test.** `verify_accepts_the_proof_of_an_accepted_hold`.

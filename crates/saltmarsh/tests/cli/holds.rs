@@ -200,7 +200,6 @@ async fn proof_of_an_expired_hold_has_no_other_receipt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "verify refuses a paid hold")]
 async fn verify_accepts_the_proof_of_an_accepted_hold() {
     let network = start_version_5_network(1, 600_000);
     let [bank_a, bank_b] = [0, 1].map(|index| load_participant(&network, index));

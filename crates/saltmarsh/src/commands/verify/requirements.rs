@@ -1,5 +1,7 @@
 //! What a valid proof must show for exit code 0. A payment is a settled transfer that moved funds.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use saltmarsh_api::report::ReceiptReport;
 use saltmarsh_types::{
@@ -51,6 +53,16 @@ pub fn get_payment(receipt: &ReceiptReport) -> Option<Transfer> {
         .then_some(transfer)
 }
 
+/// Returns `receipts` without the holds whose acceptance is among them.
+fn omit_accepted_holds(receipts: &[ReceiptReport]) -> Vec<&ReceiptReport> {
+    let acceptances = receipts.iter().filter(|own| own.outcome.is_settled());
+    let positions: BTreeSet<_> = (acceptances.filter_map(|own| own.hold_cursor))
+        .map(|cursor| (cursor.height, usize::from(cursor.index)))
+        .collect();
+    let is_accepted = |own: &ReceiptReport| positions.contains(&(own.height, own.position));
+    receipts.iter().filter(|own| !is_accepted(own)).collect()
+}
+
 impl Requirements {
     /// Returns the requirement that a file with `receipts` violates. Only a range proof has `range`.
     pub fn check_receipts(
@@ -83,7 +95,8 @@ impl Requirements {
         receipts: &[ReceiptReport],
         message: Option<&Message>,
     ) -> Option<String> {
-        let mut payments = receipts.iter().filter_map(get_payment);
+        let receipts = omit_accepted_holds(receipts);
+        let mut payments = receipts.iter().copied().filter_map(get_payment);
         let unpaid_count = receipts.len() - payments.clone().count();
         if self.require_settled && receipts.is_empty() {
             return Some("the file proves no transfer".into());
