@@ -227,6 +227,7 @@ async fn sdk_refuses_a_true_page_with_a_receipt_outside_the_requested_range() {
         block["timestamp_ms"].as_u64().unwrap()
     };
     let (second_ms, end_ms) = (get_time_ms(second), get_time_ms(last) + 1);
+    wait_until(|| network.get_json("status")["finalized_timestamp_ms"].as_u64() >= Some(end_ms));
     let origin = RangeStart::Cursor(Cursor::default());
     for (start, end, parameter, requested, served) in [
         (
