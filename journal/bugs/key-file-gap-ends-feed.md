@@ -10,4 +10,6 @@
 
 **Test.** `read_waits_while_the_key_file_is_missing_or_empty`.
 
-**Open.** A feed still ends between a rotation and the replacement of the key file. The server's refusal is the same as for a revoked key, for which waiting would hide the error. It has no test.
+**Open.** A feed still ends between a rotation and the replacement of the key file. The server's refusal is the same as for a revoked key, for which waiting would hide the error.
+
+**Expected failure.** `feed_waits_for_the_new_key_file_after_a_rotation`.

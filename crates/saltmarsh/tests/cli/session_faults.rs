@@ -125,6 +125,29 @@ async fn read_waits_while_the_key_file_is_missing_or_empty() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the feed has ended")]
+async fn feed_waits_for_the_new_key_file_after_a_rotation() {
+    let network = Network::start_without_tokens(1);
+    let path = network.get_path("client.toml");
+    let client = Client::from_config_file(&path).unwrap();
+    client.get_account(AccountId(0)).await.unwrap();
+    let bank = Participant::from_config_file(&path).unwrap();
+    let new_key = SecretKey::generate(Scheme::ml_dsa44());
+    let _ = bank.rotate_own_key(&new_key).await.unwrap();
+    let mut feed = client.open_feed(FeedOptions {
+        participant: Some(ParticipantId(0)),
+        ..FeedOptions::default()
+    });
+    loop {
+        match feed.next_page(true).await {
+            Ok(_) => {}
+            Err(ClientError::Timeout { .. }) => break,
+            Err(error) => panic!("the feed has ended: {error}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_rotations_do_not_displace_the_current_key() {
     let mut network = Network::start_without_tokens(1);
     network.cluster.stop_all();
