@@ -173,6 +173,19 @@ impl ConnectionSettings {
             .clone()
     }
 
+    /// Fails if `address` needs a SOCKS proxy, which the matcher accepts but the connector cannot use.
+    pub fn check_proxy(&self, address: &Address) -> Result<(), String> {
+        let proxy = self.proxies.intercept(&address.uri);
+        match proxy.as_ref().and_then(|proxy| proxy.uri().scheme_str()) {
+            Some(scheme) if scheme.starts_with("socks") => Err(
+                "SOCKS proxies are not supported; set HTTPS_PROXY to an HTTP proxy, or list the \
+                 host in NO_PROXY"
+                    .into(),
+            ),
+            _ => Ok(()),
+        }
+    }
+
     /// Each connection updates `limit`.
     pub fn build_client(
         &self,
@@ -225,15 +238,6 @@ fn parse_proxies(get_variable: impl Fn(&str) -> Option<String>) -> Result<Matche
             .unwrap_or_default()
     };
     let (variable, url) = find_variable(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"]);
-    // The matcher accepts these schemes, but the connector cannot use them.
-    if url
-        .trim()
-        .to_ascii_lowercase()
-        .split_once("://")
-        .is_some_and(|(scheme, _)| scheme.starts_with("socks"))
-    {
-        return Err(ConfigError::Proxy { variable });
-    }
     Matcher::builder()
         // Windows user names have the form DOMAIN\USER.
         .https(url.trim().replace('\\', "%5C"))

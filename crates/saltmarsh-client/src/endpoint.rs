@@ -131,7 +131,10 @@ impl Endpoint {
             validator,
             url: url.to_owned(),
             is_untrusted: false,
-            destination: parse_destination(url, token),
+            destination: parse_destination(url, token).and_then(|destination| {
+                settings.check_proxy(&destination.0)?;
+                Ok(destination)
+            }),
             token_file: None,
             sessions: None,
             verifier: None,

@@ -95,6 +95,26 @@ async fn closes_a_connection_whose_handshake_stalls() {
 }
 
 #[test]
+fn socks_proxy_is_refused_only_for_the_addresses_that_need_it() {
+    let get_variable = |name: &str| match name {
+        "ALL_PROXY" => Some("socks5h://proxy.invalid".to_owned()),
+        "NO_PROXY" => Some("direct.invalid".to_owned()),
+        _ => None,
+    };
+    let settings = ConnectionSettings {
+        roots: None,
+        system_roots: Mutex::default(),
+        ca_file: None,
+        proxies: parse_proxies(get_variable).unwrap(),
+    };
+    let check_url = |url| settings.check_proxy(&Address::parse(url).unwrap());
+    assert_eq!(check_url("https://direct.invalid"), Ok(()));
+    assert_eq!(check_url("http://validator.invalid"), Ok(()));
+    let message = check_url("https://validator.invalid").unwrap_err();
+    assert!(message.contains("SOCKS"), "{message}");
+}
+
+#[test]
 fn proxy_variable_is_used_or_refused_but_never_ignored() {
     let target: Uri = "https://validator.invalid".parse().unwrap();
     // The other variables are set but empty.
@@ -110,7 +130,6 @@ fn proxy_variable_is_used_or_refused_but_never_ignored() {
         "http://user:secret\u{e4}@proxy.invalid",
         "\"http://proxy.invalid\"",
         "htp://proxy.invalid",
-        "socks5://proxy.invalid",
         "http://",
     ] {
         let message = parse_value(value).expect_err(value).to_string();

@@ -493,6 +493,13 @@ fn find_gap_from(
     parts.find(|part| !part.is_empty())
 }
 
+/// Returns the height that a peer must have claimed to be asked for `gap`.
+fn get_min_peer_height(step: &Step, gap: &RangeInclusive<Height>) -> Height {
+    get_anchor_height(step, *gap.end())
+        .previous()
+        .max(*gap.end())
+}
+
 /// Returns the record of each connected peer that is far enough ahead to be asked for `gap`.
 fn list_eligible_records<'a>(
     step: &'a Step,
@@ -500,9 +507,7 @@ fn list_eligible_records<'a>(
     purpose: Purpose,
     gap: &RangeInclusive<Height>,
 ) -> impl Iterator<Item = Option<&'a PeerRecord>> {
-    let min_height = get_anchor_height(step, *gap.end())
-        .previous()
-        .max(*gap.end());
+    let min_height = get_min_peer_height(step, gap);
     let eligible_peers = step
         .claims
         .iter()

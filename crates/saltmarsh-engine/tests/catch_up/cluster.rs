@@ -47,6 +47,8 @@ pub struct Cluster {
     pub false_claimants: Vec<usize>,
     /// By how much their claims exceed their height.
     pub claimed_lead_blocks: u64,
+    /// The validators that claim to have finalized only the first block.
+    pub lagging_claimants: Vec<usize>,
     /// Whether the consensus messages of the subject are dropped.
     pub is_subject_silent: bool,
     /// The tasks of the subject that do not run.
@@ -112,6 +114,7 @@ impl Cluster {
             sequence: 0,
             response_filter: Box::new(|_, _| Some(Duration::ZERO)),
             false_claimants: Vec::new(),
+            lagging_claimants: Vec::new(),
             claimed_lead_blocks: u64::MAX,
             is_subject_silent: false,
             stalled_tasks: Vec::new(),
@@ -485,6 +488,9 @@ impl Cluster {
         if self.false_claimants.contains(&sender) {
             let height = &mut message.status.finalized_height.0;
             *height = height.saturating_add(self.claimed_lead_blocks);
+        }
+        if self.lagging_claimants.contains(&sender) {
+            message.status.finalized_height.0 = 1;
         }
         let bytes = Bytes::from(message.to_bytes());
         for recipient in 0..self.nodes.len() {

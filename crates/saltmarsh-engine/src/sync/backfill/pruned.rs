@@ -13,7 +13,7 @@ use saltmarsh_types::{ExecutedBlock, Height};
 
 use super::super::Step;
 use super::super::requester::{Purpose, Requester};
-use super::{Backfill, MAX_PAYLOAD_FAILURES, count_blocks, find_gap_from};
+use super::{Backfill, MAX_PAYLOAD_FAILURES, count_blocks, find_gap_from, get_min_peer_height};
 
 /// The default size of a segment, which one pruning by size can free.
 const MAX_SIZE_MARGIN_BYTES: u64 = 64 << 20;
@@ -29,6 +29,8 @@ pub(super) struct PrunedRetry {
     previous_prune_height: Option<Height>,
     /// The height up to which this process has pruned under a size limit.
     min_height: Height,
+    /// The start of the gaps when they were last listed.
+    first_gap_height: Option<Height>,
 }
 
 impl PrunedRetry {
@@ -55,21 +57,22 @@ impl Backfill {
     pub(super) fn publish_pruned_state(
         &mut self,
         step: &Step,
-        requester: &Requester,
+        requester: &mut Requester,
     ) -> Result<()> {
         let mut may_regain = false;
         if !self.pruned_retry.has_asked_all_peers || step.now < self.pruned_retry.expected_until {
-            let gaps = self.list_retained_gaps(step)?;
-            let has_answered = |&peer| {
+            let gaps = self.update_retained_gaps(step, requester)?;
+            let has_answered = |(&peer, &claimed_height)| {
                 let record = requester.get_record(peer, Purpose::BackfillPrunedBlocks);
-                record.is_some_and(|record| {
-                    find_gap_from(&gaps, record.resume_height).is_none()
-                        || record.failure_count >= MAX_PAYLOAD_FAILURES
-                })
+                let min_height = record.map_or(Height(0), |record| record.resume_height);
+                // A peer that is too far behind is never asked.
+                find_gap_from(&gaps, min_height)
+                    .is_none_or(|gap| claimed_height < get_min_peer_height(step, &gap))
+                    || record.is_some_and(|record| record.failure_count >= MAX_PAYLOAD_FAILURES)
             };
             let retry = &mut self.pruned_retry;
             retry.has_asked_all_peers |= gaps.is_empty()
-                || (step.services.has_connected_quorum() && step.claims.keys().all(has_answered));
+                || (step.services.has_connected_quorum() && step.claims.iter().all(has_answered));
             may_regain =
                 !gaps.is_empty() && (!retry.has_asked_all_peers || step.now < retry.expected_until);
         }
@@ -86,7 +89,7 @@ impl Backfill {
             return Ok(());
         }
         self.pruned_retry.next_request_at = step.now + self.config.poll_interval;
-        let gaps = self.list_retained_gaps(step)?;
+        let gaps = self.update_retained_gaps(step, requester)?;
         self.pruned_retry.block_count = count_blocks(&gaps);
         let interval = self.config.pruned_retry_interval * step.claims.len() as u32;
         self.request_from_any_holder(
@@ -96,6 +99,23 @@ impl Backfill {
             &gaps,
             interval,
         )
+    }
+
+    /// Under a size limit, the gaps move down. No peer has answered for the lower heights, so all start over.
+    fn update_retained_gaps(
+        &mut self,
+        step: &Step,
+        requester: &mut Requester,
+    ) -> Result<Vec<RangeInclusive<Height>>> {
+        let gaps = self.list_retained_gaps(step)?;
+        let retry = &mut self.pruned_retry;
+        if let Some(&height) = gaps.first().map(RangeInclusive::start)
+            && retry.first_gap_height.replace(height) > Some(height)
+        {
+            requester.forget_claims(Purpose::BackfillPrunedBlocks, |_, _| true);
+            retry.has_asked_all_peers = false;
+        }
+        Ok(gaps)
     }
 
     /// Returns the pruned heights that are not in the archive, and that pruning would not discard again.
