@@ -28,6 +28,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A backup succeeded during two kinds of download](backup-of-unfinished-download.md)
 - [A backup omitted windows that were pruned while it ran](backup-races-with-pruning.md)
 - [A backup reported blocks that it lacked](backup-reports-damaged-blocks.md)
+- [A backup succeeds while the only supplier of its history is down](backup-succeeds-while-supplier-is-down.md)
 - [A backup counted blocks that the archive had lost](backup-trusts-archive.md)
 - [An earlier batch executed after a restart at an epoch's end](batch-executes-after-restart-at-epoch-end.md)
 - [The batch lane ignored a change of the capacity until a restart](batch-lane-keeps-its-initial-rate.md)
@@ -39,6 +40,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A row was paid before its date while block time was ahead](block-time-ahead-pays-early.md)
 - [A blocked signer had no timeout, or stopped all later signatures](blocked-signer.md)
 - [A token that blocked at the start of a payment file stalled every file of the host](blocked-token-stalls-payment-files.md)
+- [A clearing ID bypasses a branch's mapping](branch-entry-is-bypassed.md)
 - [One server could not prove the expiry of a busy participant's batch](busy-feed-prevents-expiry.md)
 - [A peer that always answered `Busy` kept backfill from ending](busy-peer-blocks-backfill.md)
 - [Twelve stalls in a million seeds](campaign-liveness.md)
@@ -52,15 +54,19 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A chained backup wrote nothing during an outage of the archive](chained-backup-fails-during-outage.md)
 - [Chained backups inherited a damaged header](chained-backups-inherit-damaged-header.md)
 - [A read of a constantly changing balance timed out](changing-balance-times-out.md)
+- [A client without a connection budget stays with faulty validators](client-stays-with-faulty-validators.md)
 - [A new client took f from genesis](client-takes-f-from-genesis.md)
+- [`hold` and `transfer` outlasted `--timeout-s`](commands-outlast-their-timeout.md)
 - [A peer that concealed a restart caused the exit for a fork](concealed-restart-causes-fork-exit.md)
 - [`governance submit` reported a final change as expired](concurrent-governance-submissions.md)
+- [A conflicting finalization can cause a panic](conflicting-finalization-panics.md)
 - [One address kept every new client from connecting](connection-flood-excludes-new-clients.md)
 - [A stalled handshake or a SOCKS proxy failed reads at their timeout](connection-hangs-before-its-first-request.md)
 - [Constant block time stopped checkpoints and pruning](constant-time-stops-checkpoints.md)
 - [Copies were paid again, and an old run was finished silently](copies-without-references-are-paid.md)
 - [An edited or moved copy without references was paid again](copy-without-references-paid-twice.md)
 - [An invoice with a corrected payee was paid twice](corrected-payee-is-paid-twice.md)
+- [A corrected payee is still paid twice in three orders](corrected-payee-is-still-paid-twice.md)
 - [A corrected row lost its payee check and its options](correction-loses-columns.md)
 - [The test of a corrupted record sometimes corrupted another connection](corruption-test-hits-control-frame.md)
 - [The daily audit failed once the restart block was pruned](daily-audit-needs-pruned-restart-block.md)
@@ -69,15 +75,22 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [Dates made a retried invoice new, and never made an undated payment old](dates-misjudge-retries.md)
 - [A key without read access stopped pruning silently](denied-reads-raise-no-alert.md)
 - [Indexes of a reversed chain outlived a restart with data loss](derived-files-outlive-reversed-chain.md)
+- [The return of a direct debit pays in the wrong direction](direct-debit-return-pays-wrong-direction.md)
 - [A caller's lock on the directory blocked payment files](directory-lock-blocks-files.md)
 - [A closed data directory could still be locked](directory-lock-outlives-its-owner.md)
 - [Documented repetitions of a payment file were refused](documented-reruns-refused.md)
+- [Nothing enforces the record of a restart by an earlier release](earlier-restart-has-no-record.md)
 - [Earlier versions of a file were forgotten](earlier-results-not-read.md)
 - [Tests had been eased or excluded](eased-tests.md)
 - [A small edit made a copy new, or a new payroll old](edited-file-misjudged.md)
+- [A replaced disk adopted a restart record that its signers file disproved](empty-disk-adopts-damaged-record.md)
 - [A kill during the creation of a journal refused the file](empty-journal-refuses-file.md)
+- [A node with an empty disk is sized for genesis](empty-node-is-sized-for-genesis.md)
+- [A message with the amount of an earlier one is refused](equal-amount-with-other-uetr-is-refused.md)
 - [A new payment that equals an earlier one was taken for a copy](equal-row-taken-for-copy.md)
 - [`--expect-total` let a cut payee be paid](expected-total-hides-cut-payee.md)
+- [The proof of an expired hold reveals its bank's other receipts](expired-hold-proof-reveals-receipts.md)
+- [`export` fails while at most f listed validators run](export-fails-in-an-outage.md)
 - [One failed read destroyed an archived object of a reversed chain](failed-read-destroys-reversed-object.md)
 - [Failed reads left a reversed certificate in the archive](failed-read-keeps-reversed-certificate.md)
 - [One false answer kept a validator recovering after the peer was repaired](false-answer-outlasts-repair.md)
@@ -99,12 +112,19 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [`find` succeeded for another participant's payment](find-describes-another-payment.md)
 - [`find` reported an outage of the only archive as pruned history](find-hides-archive-outage.md)
 - [A follower with a new disk took an empty mount point for its archive](follower-adopts-empty-mount-point.md)
+- [A follower with all blocks did not close a gap](follower-closes-no-gap.md)
+- [One participant's backlog at a follower delays the others](follower-forwards-in-arrival-order.md)
+- [A follower accepts batches that its source refuses](follower-hides-refusals.md)
+- [A follower proved a reversed payment with an old chain that advanced](follower-replays-advancing-chain.md)
 - [A follower with an old disk served a lower height](follower-serves-a-lower-height.md)
+- [One peer of another incarnation delayed each start by over 10 s](foreign-peer-delays-start.md)
 - [Another network's restart records truncated a history](foreign-restart-records-discard-history.md)
 - [One vote for a distant view hid a validator's omitted votes](future-vote-hides-omitted-votes.md)
 - [Outboxes that share a record closed a gap that was still open](gap-closed-against-stale-position.md)
 - [A file that was still being written was paid in part](growing-file-paid-in-part.md)
+- [Idle HTTP/2 connections retain memory beyond the limit](header-table-retains-read-buffers.md)
 - [After all members were replaced, the next epoch cut the network off from its history](history-unreachable-after-replacing-members.md)
+- [A hold's cursor was tagged before the records were fetched](hold-cursor-is-tagged-without-records.md)
 - [Several readers of outcomes did not know holds](holds-reported-as-rejections.md)
 - [A batch over HTTP/1.1 timed out while other clients were reading](http1-body-read-in-small-pieces.md)
 - [An idle network's headers were never pruned](idle-network-keeps-headers.md)
@@ -117,14 +137,23 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A build of the account index filled a small disk again and again](index-build-fills-disk.md)
 - [An invalid tokens file raises the alert of a stopped validator](invalid-tokens-file-raises-wrong-alert.md)
 - [`governance submit` admitted needed members that could not vote](joiner-without-wal.md)
+- [JSON output omitted the tag of a hold's cursor](json-feed-omits-hold-tag.md)
+- [A briefly missing key file ends a feed](key-file-gap-ends-feed.md)
 - [A key rotation invalidated the validator's lottery tickets](key-rotation-invalidates-tickets.md)
 - [The test of killed payment runs could start before the first block](killed-runs-test-precedes-first-block.md)
+- [A lagging peer failed every backup](lagging-peer-fails-backups.md)
 - [A reversed transfer was not after the printed timestamp](last-timestamp-omits-reversed-transfers.md)
 - [Late batch threads let a censor delay batches by 22 s](late-batch-threads-protect-censor.md)
+- [A leader with a late block time stops all followers](late-block-time-stops-followers.md)
+- [A daily file that is paid a day late is refused](late-daily-file-is-refused.md)
+- [Late shards still delay votes](late-shards-have-no-grant.md)
+- [A member that joined after genesis disables the confirmation of addresses](later-member-disables-address-confirmation.md)
 - [False delays raised T for blocks that honest validators could not vote for](leader-uses-awaited-timeout.md)
 - [Long IDs, large messages and ordinary files failed](limits-of-reports-and-ordinary-files.md)
 - [A linked group was sent although one of its references was paid](linked-group-sent-despite-paid-member.md)
+- [A validator cannot catch up on a loaded link](loaded-link-prevents-catch-up.md)
 - [Submissions and local reads waited for an unresponsive archive](local-reads-wait-for-archive.md)
+- [The gap of a lost archive could not be accepted](lost-archive-gap-cannot-be-accepted.md)
 - [No alert showed archived blocks that were known to be lost](lost-archived-blocks-raise-no-alert.md)
 - [Sizing ignored the memory limit of cgroup v1](memory-limit-of-cgroup-v1-ignored.md)
 - [The test of retained ledger states needed a slow machine](memory-test-needs-slow-machine.md)
@@ -132,27 +161,36 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A repeated transaction without a UETR was paid twice](message-repeats-a-transaction.md)
 - [`migrate` dropped the unknown payments of a queue](migration-drops-unknown-queued-payments.md)
 - [A misread encoding changed references and IDs](misread-encoding-changes-references.md)
+- [A misread reference beside valid text is paid again](misread-reference-beside-valid-text.md)
 - [A running validator that missed its own key rotation never rejoined](missed-rotation-locks-out-validator.md)
 - [Missing epoch files raised no alert](missing-epoch-files-raise-no-alert.md)
+- [A missing value in a reference part skips the next payment](missing-value-in-a-reference-part.md)
 - [Alerts, the dashboard and a follower's page were wrong](monitoring-misleads.md)
 - [Two references that differed in the position of a separator were taken for one](moved-separator-matches-reference.md)
 - [A validator's previous address counted as that validator](moved-validator.md)
 - [One slow disk stopped finality while f validators were down](needed-slow-disk.md)
 - [A new client could read a state from before an acknowledged transfer](new-client-reads-old-state.md)
 - [A new client took the time, height or epoch of a reversed chain](new-client-takes-reversed-chain.md)
+- [`feed --format camt.054` failed with a bank's credentials](notifications-need-an-operator-token.md)
 - [`NULL` became a reference](null-is-a-reference.md)
+- [A number of 32 digits has another reference than in release 0.5.0](number-of-32-digits-changes-its-reference.md)
 - [A number of 32 digits with `.0` had another reference](number-of-32-digits-has-two-references.md)
 - [Obsolete votes stalled finality after a slow link was restored](obsolete-votes-after-a-slow-link.md)
 - [A claim could not name an offline signer](offline-signer-claim-refused.md)
 - [A past epoch's wrong `api_url` made every new client fail](old-api-url-strands-clients.md)
+- [An audit state of release 0.5.0 needs a pruned restart block](old-audit-state-needs-restart-block.md)
 - [One validator's old certificate blocked a proof of expiry](old-certificate-blocks-expiry-proof.md)
 - [One old certificate made a client dial every validator](old-certificate-dials-every-validator.md)
+- [An old hold blocked the outcomes of new ones](old-hold-blocks-new-holds.md)
 - [An old journal reported reversed batches as settled](old-journal-after-reversal.md)
 - [A journal of release 0.2.0 reported reversed rows as settled](old-journal-of-two-chains.md)
 - [Batches without a result in the record of 0.2.0 were dropped, or blocked everything](old-record-batches-without-result.md)
 - [Shards of failed terms displaced an honest leader's proposals](old-shards-displace-proposals.md)
+- [A dated row repeats an old single transfer](old-single-transfer-is-paid-again.md)
 - [One bad object hid its window and stopped later work](one-bad-object-blocks-the-archive.md)
+- [A client with one endpoint refused its own cursors](one-endpoint-refuses-own-cursor.md)
 - [One follower's refusal stopped payments, although another one worked](one-follower-refusal-is-final.md)
+- [One follower stalled a feed](one-follower-stalls-feed.md)
 - [One server's false restart record blocked a client, or ended its feed](one-server-falsifies-restart-records.md)
 - [One server forged a statement by avoiding its proof](one-server-forges-statement.md)
 - [One validator could fail `saltmarsh status`](one-validator-fails-status.md)
@@ -180,12 +218,15 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [The manual told payees to run a forbidden command](payee-batch-command-forbidden.md)
 - [Payee confirmation accepted either of two participants with one name](payee-name-is-ambiguous.md)
 - [The payee's bank read the payer's `insufficient_funds`](payee-reads-rejection.md)
+- [The cache of peers blocks a restart from old backups](peer-cache-blocks-restart.md)
 - [A retry with a reference overlooked a pending attempt](pending-attempt-overlooked.md)
 - [`--validator` failed after that validator had moved](pinned-read-after-move.md)
 - [One peer stopped all pruning](pinned-snapshot-stops-pruning.md)
 - [`governance submit --validator` missed its own transition](pinned-submission-misses-its-transition.md)
+- [The advice for `NULL` pays a row again](placeholder-advice-pays-twice.md)
 - [`proof hold` failed instead of waiting](proof-of-hold-does-not-wait.md)
 - [Proposals of a replaced authority executed in the block of its replacement](proposal-after-set-keys.md)
+- [Requests ignored the `Retry-After` of a proxy](proxy-retry-after-is-ignored.md)
 - [A damaged certificate of a pruned window was never repaired](pruned-certificate-is-never-repaired.md)
 - [A restored backup left a permanent gap](pruned-gap-never-backfilled.md)
 - [An error said that `--accept-pruned-history` is needed once](pruned-history-error-says-once.md)
@@ -198,6 +239,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [Ctrl-C in a Python signer became SignerError](python-signer-swallows-interrupt.md)
 - [`verify_proof.py` exited with 0 for a rejected transfer](python-verifier-accepts-rejection.md)
 - [`verify_proof.py` ignored all but the last `--pin`](python-verifier-ignores-repeated-option.md)
+- [The feed of a quiet participant timed out](quiet-feed-times-out.md)
 - [A timeout that was raised during an outage outlasted it](raised-timeout-after-outage.md)
 - [`proof statement` wrote a file that no verifier accepts](range-proof-exceeds-file-limit.md)
 - [Repeated shards delayed the votes that end a stall](read-budget-prolongs-a-stall.md)
@@ -206,8 +248,10 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [The payment record reported reversed payments as settled](record-reports-reversed-payments.md)
 - [A `recover` step overwrote the loss time](recover-overwrites-loss-time.md)
 - [A payment that waited for the chain's time failed without a cause](refresh-error-without-cause.md)
+- [A server that refused a block proof proved a reversed payment](refused-link-proves-reversed-payment.md)
 - [A payment was resumed after its terminal error](refused-payment-resumed.md)
 - [A refused payment was reported as failed, and settled later](refused-payment-settles-later.md)
+- [Under a size limit, the download of pruned history stalled and looked complete](regained-history-stalls-under-a-size-limit.md)
 - [A file retried a row that it had reported as rejected](rejected-row-retried.md)
 - [`transfer` reported a rejection as already paid](rejection-reported-as-paid.md)
 - [The relay stayed on its slow path after a fault](relay-stays-on-its-slow-path.md)
@@ -217,6 +261,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [One peer used up the shared repair budget](repair-budget-starvation.md)
 - [Repeating a reversed addition stopped finality](repeated-addition-stops-finality.md)
 - [Batches that were posted to every validator starved other participants](repeated-submissions-starve-others.md)
+- [A replaced client advised a retry that always failed](replaced-client-advises-retry.md)
 - [A node could not replay blocks that it had pruned before a reversal](replay-lacks-pruned-blocks.md)
 - [A file was paid again after its references were rewritten](resaved-file-paid-twice.md)
 - [A successful response lacked the finalized height](response-lacks-height.md)
@@ -231,7 +276,9 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A running payment file reported reversed rows as settled](results-keep-reversed-rows.md)
 - [Results misreported payments of other commands](results-misreport-other-payments.md)
 - [`retire-keys` deleted the current keys after a reversed rotation](retire-keys-accepts-reversed-backup.md)
+- [`retire-keys` could delete current keys after a disputed restart](retire-keys-after-disputed-restart.md)
 - [After `retire-keys`, the latest backup could not restart the network](retired-keys-block-restart.md)
+- [One validator's record of retired keys disabled new clients](retired-keys-record-disables-client.md)
 - [A pending `retire-keys` deleted the current keys](retirement-deletes-current-keys.md)
 - [Comparing retries through their sources paid some rows twice and refused others](retry-comparison-regressions.md)
 - [A retry derived another reference, and the invoice was paid twice](retry-derives-another-reference.md)
@@ -246,9 +293,11 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [After a restart with data loss, a resumed payment ignored its own rejection](reversed-height-hides-rejection.md)
 - [A listed cursor accepted another bank's hold](reversed-hold-cursor.md)
 - [Members whose admission a restart had reversed continued their own chain](reversed-members-continue-their-chain.md)
+- [Reversed members continue their chain after a key rotation](reversed-members-fork-after-key-rotation.md)
 - [A client confirmed the owner of a reversed account](reversed-owner-confirms-wrong-payee.md)
 - [A reversed epoch change survived a restart with data loss](reversed-transition-survives-restart.md)
 - [A revoked token kept a long poll open](revoked-token-keeps-long-poll.md)
+- [A rollback removes valid imported payments](rollback-forgets-undecided-payments.md)
 - [A feed that resumed from a saved cursor skipped entries after a restart with data loss](saved-cursor-skips-entries.md)
 - [A pending scheme change reinstated stolen keys](scheme-change-reinstates-retired-keys.md)
 - [The scrub and backups skipped the epoch files of pruned windows](scrub-skips-pruned-epochs.md)
@@ -258,25 +307,36 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A second restart from a newer backup lost that backup's archived blocks](second-restart-loses-archived-blocks.md)
 - [A validator revealed a second ticket after it lost its replaced secrets](second-ticket-after-disk-damage.md)
 - [A session opened over a classical key exchange](session-over-classical-key-exchange.md)
+- [With sessions, a signer gets 15 s instead of 60 s](session-signature-counts-toward-read-timeout.md)
 - [A session survived a rotation to another key and back](session-survives-two-rotations.md)
 - [A settled batch was reported as refused or rejected](settled-batch-reported-as-refused.md)
 - [An operation that settled exited with 1](settled-operation-exits-with-1.md)
 - [Blocked calls of a signer stopped the outbox](signer-outage-exhausts-threads.md)
+- [Reads timed out on silent connections](silent-connections-fail-reads.md)
 - [Pruning one segment discarded all backfilled history](size-limit-drops-backfilled-history.md)
 - [A slow clock protected a leader that held block time back](slow-clock-protects-stale-leader.md)
+- [Slow connections exclude a client with tokens](slow-connections-exclude-token-client.md)
+- [A slow follower starves the other followers of its source](slow-follower-starves-others.md)
 - [Slow responses of faulty peers disabled hedging in catch-up](slow-peers-disable-hedging.md)
 - [One slow peer kept a validator on the reversed chain](slow-restart-exchange.md)
 - [Clients without a token exhausted a node's memory](slow-session-bodies-exhaust-memory.md)
+- [A slow, faulty source keeps its follower](slow-source-keeps-follower.md)
+- [A validator with slow syncs cannot catch up](slow-syncs-prevent-catch-up.md)
 - [Any stall let a snapshot replace a forked chain](snapshot-on-forked-chain.md)
+- [A guard window of sparse blocks took about 900 bytes per entry](sparse-guard-window-memory.md)
 - [The backup of a validator that was behind looked current](stale-backup-is-silent.md)
 - [A report of an abandoned restart counted as an intact WAL](stale-restart-report.md)
 - [The backup of a stalled validator succeeded when constant block time ended](stalled-backup-in-constant-block-time.md)
 - [A benchmark test fails if its leader loses the term before the attack (open)](starved-leader-skips-its-attack.md)
 - [Statements of a large network failed during a stall](statement-fails-during-stall.md)
+- [`status` showed nothing in an outage](status-fails-in-outage.md)
+- [`status` shows nothing during an outage if the configuration has no URLs](status-hides-outage-without-urls.md)
 - [The status page's test of a failed term raced with the term](status-page-test-races.md)
 - [A stolen key blocked its own suspension](stolen-key-blocks-suspension.md)
 - [With `accept_pruned_history`, a stored payment was paid twice](stored-payment-repeated-in-pruned-blocks.md)
 - [A surplus field paid another payee another amount](surplus-field-shifts-payment.md)
+- [A validator that ran through a restart serves the reversed chain](survivor-serves-reversed-chain.md)
+- [A suspended key still reads](suspended-key-still-reads.md)
 - [Temporary failures of a key ended feeds or disabled a client](temporary-key-failures-are-final.md)
 - [Tests of real processes failed under CPU contention](tests-under-cpu-contention.md)
 - [A payroll whose month was in a title was settled without being paid](title-date-ignored.md)
@@ -298,6 +358,8 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [With four validators, one false delay and one slow disk protect a censor](upper-median-protects-censor.md)
 - [Valid payment files were refused with a wrong cause](valid-cells-and-headers-refused.md)
 - [The verifiers disagreed on malformed trust anchors](verifiers-disagree-on-anchors.md)
+- [`verify` does not accept the proof of a paid hold](verify-rejects-paid-hold.md)
+- [One server forges a statement by withholding the upgrade to version 5](withheld-upgrade-forges-statement.md)
 - [A wrong clock pruned retained history](wrong-clock-prunes-history.md)
 - [A year-first date with dots was paid early](year-first-date-is-paid-early.md)
 - [The SDKs and the program derived different references from one text](zero-padded-reference-has-two-uuids.md)
