@@ -8,6 +8,6 @@
 
 **Fix.** Unavailable blocks count as pruned if they are both accepted and below the `first_available_height` of `confirmation_count` validators.
 The acceptance alone does not suffice: an outage of the archive would then leave a gap in a record that could have been complete.
-The first call takes up to two read timeouts.
+The first call takes [3 to 9 read timeouts](lost-anchor-is-proven-repeatedly.md).
 
 Test: `pays_only_after_the_blocks_of_a_lost_archive_are_accepted`.

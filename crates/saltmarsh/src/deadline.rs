@@ -29,6 +29,11 @@ impl Deadline {
         Self(timeout.map(|timeout| Instant::now() + timeout + GRACE_PERIOD))
     }
 
+    /// Returns a deadline that is at least `GRACE_PERIOD` from now, for the cleanup after a timeout.
+    pub fn extend_for_cleanup(self) -> Self {
+        Self(self.0.map(|time| time.max(Instant::now() + GRACE_PERIOD)))
+    }
+
     /// Runs a step whose cancellation leaves no payment open.
     pub async fn run_step<T>(self, step: impl Future<Output = T>) -> Result<T> {
         match self.0 {

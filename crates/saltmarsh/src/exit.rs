@@ -1,4 +1,4 @@
-//! Exit codes, which tell a script whether money moved.
+//! Exit codes, which tell a script whether this command moved money.
 
 use std::process::ExitCode;
 
@@ -28,7 +28,8 @@ const OUTPUT_CLOSED: u8 = 141;
 pub const HELP: &str = "\
 Exit codes:
   0  success
-  1  failure, with the reason on standard error
+  1  failure, with the reason on standard error; it says nothing about an earlier attempt
+     of the same payment, which may have settled or may still settle
   2  invalid arguments
   3  the transfer or operation is final, but was rejected
   4  the outcome is unknown, also of a refused batch that has not expired: repeat a command

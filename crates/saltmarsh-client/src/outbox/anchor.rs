@@ -102,6 +102,8 @@ pub(super) struct KnownAnchors {
     pub proven_at: Option<Instant>,
     /// The highest anchor that was accepted without its header. Blocks up to it may be reversed.
     pub unproven_height: Height,
+    /// The height up to which a failed proof has shown accepted blocks to be lost, and the time of that failure.
+    pub lost_blocks: Option<(Height, Instant)>,
 }
 
 impl KnownAnchors {

@@ -270,7 +270,9 @@ impl PaymentArguments {
         };
         let references = Vec::from_iter(payments.iter().map(|payment| payment.reference));
         references.iter().copied().try_for_each(check_reference)?;
-        let outbox = self.outbox.open_outbox(&participant).await?;
+        // The process that has locked the record can be an earlier attempt of this payment.
+        let opening = self.outbox.open_outbox(&participant);
+        let outbox = deadline.await_result(opening).await??;
         if let Some(batch_id) = self.batch_id {
             let check = check_earlier_attempt(&participant, &outbox, batch_id, references[0]);
             deadline.await_result(check).await??;
@@ -303,7 +305,10 @@ impl PaymentArguments {
             Ok(Err(error)) => Err(error.into()),
             Err(error) => Err(error),
         };
-        if let Err(error) = outbox.close().await {
+        // The next command reads unsaved payments from the feed, as after a crash.
+        let closing = async { anyhow::Ok(outbox.close().await?) };
+        let closing = deadline.extend_for_cleanup().run_step(closing);
+        if let Err(error) = closing.await.flatten() {
             print_diagnostic!("warning: {error}");
         }
         result

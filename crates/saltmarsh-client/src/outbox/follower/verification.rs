@@ -232,10 +232,25 @@ impl Follower {
 
     /// Returns whether the validators prove that their chain has the payments of `block`.
     async fn is_on_chain(&self, block: Anchor) -> Result<bool, OutboxError> {
+        // Each proof of a lost block takes a read timeout, which delays the other payments of the batch.
+        let lost_blocks = self.history.anchors.lock().lost_blocks;
+        if lost_blocks.is_some_and(|(lost_height, failed_at)| {
+            block.height <= lost_height && failed_at.elapsed() <= MAX_PROOF_AGE
+        }) {
+            return Ok(false);
+        }
         let mut comparison = Comparison::default();
         match comparison.add_anchors(&self.client, vec![block]).await {
+            Ok(()) => {}
             Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => return Ok(false),
-            result => result?,
+            Err(error) => {
+                let lost_height = self.find_lost_height(&error).await;
+                if block.height > lost_height {
+                    return Err(error.into());
+                }
+                self.history.anchors.lock().lost_blocks = Some((lost_height, Instant::now()));
+                return Ok(false);
+            }
         }
         self.compare_payments(&mut comparison).await?;
         Ok(comparison.is_proven())

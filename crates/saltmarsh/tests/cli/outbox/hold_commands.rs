@@ -15,7 +15,7 @@ const HOLD: &str = "transfer --from 0 --to 700 --amount 1250 --reference INV-1 -
 const VERIFY: &str = "verify paid.bin --genesis genesis.json";
 
 /// Runs `arguments` of the payer, and meanwhile `resolve` with the cursor of its hold.
-fn run_with_payee(network: &Network, arguments: &str, resolve: impl FnOnce(&str)) -> Output {
+pub fn run_with_payee(network: &Network, arguments: &str, resolve: impl FnOnce(&str)) -> Output {
     let (directory, mut report) = (network.directory.path(), Value::Null);
     std::thread::scope(|scope| {
         let payer = scope.spawn(|| run_command(directory, arguments));

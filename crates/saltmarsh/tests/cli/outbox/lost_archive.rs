@@ -1,9 +1,12 @@
 //! Blocks and headers that are unavailable for good. A proxy emulates the validator that has lost them.
 
+use std::time::Duration;
+
 use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper::body::Incoming;
 use saltmarsh_api::{BundleRequest, ClaimRequest, paths};
+use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_client::{Cursor, Outcome};
 use saltmarsh_types::Height;
 
@@ -11,7 +14,7 @@ use super::holds::{LONG_TIMEOUT, build_hold, load_payee, receive_hold};
 use super::omission::{
     ProxyResult, build_outage_response, forward_request, parse_query_height, serve_pruned_history,
 };
-use super::proven_feed::{connect_to_lying_server, connect_to_one_server};
+use super::proven_feed::{connect_to_lying_server, connect_to_one_server, connect_with_timeouts};
 use super::reversals::add_blocks;
 use super::*;
 use crate::support::TIMEOUT;
@@ -85,6 +88,40 @@ async fn pays_only_after_the_blocks_of_a_lost_archive_are_accepted() {
     });
     futures_util::future::join_all(checks).await;
     assert_paid_once(network, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reference_in_a_lost_archive_is_uncertain_and_fails_no_new_payment() {
+    let network = &Network::start(1);
+    let outbox = open_outbox(network, "host").await;
+    pay_numbers(&outbox, 0..3).await;
+    outbox.close().await.unwrap();
+    add_blocks(network, 2).await;
+    let client = load_participant(network, 0).client().clone();
+    let lost_height = client.get_finalized_height().await.unwrap();
+    add_blocks(network, 40).await;
+    let serve = move |url, request| serve_lost_archive(url, request, lost_height, true);
+    let timeouts = (Duration::from_secs(3), TIMEOUT);
+    let participant = connect_with_timeouts(network, 0, timeouts, serve).await;
+    let options = OutboxOptions {
+        accepted_pruned_height: Some(lost_height),
+        ..build_options(network.get_path("host"))
+    };
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    // The read timeout is short, so a busy machine can fail an attempt.
+    for attempt_count in 1.. {
+        let results = outbox.send_payments((0..5).map(build_payment));
+        let results: Vec<_> = results.collect().await;
+        let uncertain_results = results
+            .iter()
+            .filter(|result| matches!(result, Err(OutboxError::UncertainResult { .. })));
+        if (uncertain_results.count(), results.iter().flatten().count()) == (3, 2) {
+            break;
+        }
+        assert!(attempt_count < 5, "{results:?}");
+    }
+    outbox.close().await.unwrap();
+    assert_paid_once(network, 5).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

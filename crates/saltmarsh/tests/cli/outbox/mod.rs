@@ -22,6 +22,7 @@ pub mod restarts;
 pub mod reversals;
 mod stalls;
 mod suspension;
+mod timeouts;
 mod version_5_upgrade;
 
 use std::collections::BTreeMap;

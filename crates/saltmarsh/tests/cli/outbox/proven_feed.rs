@@ -34,7 +34,7 @@ pub async fn connect_to_lying_server<F: Future<Output = ProxyResult> + Send + 's
     connect_with_timeouts(network, 0, timeouts, handle_request).await
 }
 
-async fn connect_with_timeouts<F: Future<Output = ProxyResult> + Send + 'static>(
+pub async fn connect_with_timeouts<F: Future<Output = ProxyResult> + Send + 'static>(
     network: &Network,
     index: u32,
     (read_timeout, submit_timeout): (Duration, Duration),
