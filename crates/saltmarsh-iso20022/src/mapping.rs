@@ -27,6 +27,8 @@ pub struct Mapping {
     /// By the agent's ID, a slash and the account's ID. Without an agent, only by the latter.
     /// Either can have qualifiers, as in `BBBBFRPP;branch=2/55;type=SVGS`.
     pub(crate) other_accounts: HashMap<String, AccountId>,
+    /// The index of [`Self::find_other_keys`].
+    other_keys_by_number: HashMap<String, Vec<(String, usize)>>,
     /// By [`normalize_agent_id`].
     pub(crate) agents: HashMap<String, AccountId>,
 }
@@ -49,13 +51,29 @@ impl Mapping {
                 }
                 _ => key.to_owned(),
             };
+        let other_accounts = normalize_keys(file.other_accounts, normalize_other_id)?;
+        let mut other_keys_by_number = HashMap::<_, Vec<_>>::new();
+        for key in other_accounts.keys() {
+            // Both a bank's name and an account number can contain a slash.
+            let offsets = key.match_indices('/').map(|(offset, _)| offset + 1);
+            for offset in offsets.chain([0]) {
+                let number = strip_qualifiers(&key[offset..]).to_owned();
+                (other_keys_by_number.entry(number).or_default()).push((key.clone(), offset));
+            }
+        }
         Ok(Self {
             duplicate_window_hours: file.duplicate_window_hours,
             ignored_elements: file.ignored_elements,
             ibans: normalize_keys(file.ibans, normalize_iban)?,
-            other_accounts: normalize_keys(file.other_accounts, normalize_other_id)?,
+            other_accounts,
+            other_keys_by_number,
             agents: normalize_keys(file.agents, normalize_agent_id)?,
         })
+    }
+
+    /// Returns the keys of `other_accounts` that can have the account number `id`, each with its offset.
+    pub(crate) fn find_other_keys(&self, id: &str) -> &[(String, usize)] {
+        (self.other_keys_by_number.get(strip_qualifiers(id))).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the IBAN of each account that has exactly one.
@@ -68,6 +86,10 @@ impl Mapping {
         }
         ibans
     }
+}
+
+fn strip_qualifiers(text: &str) -> &str {
+    text.split_once(';').map_or(text, |(number, _)| number)
 }
 
 fn normalize_keys(

@@ -88,56 +88,91 @@ impl Party<'_> {
         let keys = match (find_id("Id/IBAN")?, find_id("Id/Othr/Id")?) {
             (Some(_), Some(_)) => bail!("{}Acct has both IBAN and Othr", self.name),
             (Some(iban), None) => return Ok(("ibans", &mapping.ibans, vec![normalize_iban(iban)])),
-            (None, Some(id)) => self.list_other_keys(id, agent_ids)?,
+            (None, Some(id)) => self.list_other_keys(id, agent_ids, mapping)?,
             (None, None) => Vec::new(),
         };
         Ok(("other_accounts", &mapping.other_accounts, keys))
     }
 
-    /// Returns the keys of the account with the number `id`.
-    fn list_other_keys(&self, id: &str, agent_ids: &[String]) -> Result<Vec<String>> {
-        let mut prefixes = Vec::from_iter(agent_ids.iter().map(|agent| format!("{agent}/")));
-        if agent_ids.is_empty() {
-            let name = find_first_text(self.own_agent, &["FinInstnId/Nm"])?;
-            prefixes.extend(name.map(|name| format!("name={name}/")));
-            prefixes.push(String::new());
-        }
+    /// Returns the full key of the account with the number `id`, and then each key of `mapping`
+    /// that states nothing but what the message states.
+    fn list_other_keys(
+        &self,
+        id: &str,
+        agent_ids: &[String],
+        mapping: &Mapping,
+    ) -> Result<Vec<String>> {
+        let mut agents = agent_ids.to_vec();
+        agents.extend(list_qualifiers(
+            self.own_agent,
+            "name=",
+            &["FinInstnId/Nm"],
+        )?);
+        agents.push(String::new());
         let branch_paths = [
             "BrnchId/Id",
             "BrnchId/LEI",
             "BrnchId/Nm",
             "BrnchId/PstlAdr/TwnNm",
         ];
-        if let Some(branch) = find_first_text(self.own_agent, &branch_paths)? {
-            let branch_prefixes = Vec::from_iter(prefixes.iter().map(|prefix| {
-                let agent = prefix.strip_suffix('/').unwrap_or_default();
-                format!("{agent};branch={branch}/")
-            }));
-            prefixes.splice(0..0, branch_prefixes);
+        let branches = list_qualifiers(self.own_agent, ";branch=", &branch_paths)?;
+        let mut full_key = agents[0].clone();
+        full_key.extend(branches.first().map(String::as_str));
+        if !full_key.is_empty() {
+            full_key.push('/');
         }
-        let mut qualified_id = id.to_owned();
-        for (name, paths, default) in [
+        full_key += id;
+        let mut qualifiers = Vec::new();
+        for (label, paths, default) in [
             (
-                "scheme",
+                ";scheme=",
                 &["Id/Othr/SchmeNm/Cd", "Id/Othr/SchmeNm/Prtry"][..],
                 "BBAN",
             ),
-            ("issuer", &["Id/Othr/Issr"], ""),
-            ("type", &["Tp/Cd", "Tp/Prtry"], "CACC"),
+            (";issuer=", &["Id/Othr/Issr"], ""),
+            (";type=", &["Tp/Cd", "Tp/Prtry"], "CACC"),
         ] {
-            if let Some(value) =
-                find_first_text(self.account, paths)?.filter(|&value| value != default)
+            let values = list_qualifiers(self.account, label, paths)?;
+            if let Some(value) = values
+                .first()
+                .filter(|value| value[label.len()..] != *default)
             {
-                qualified_id += &format!(";{name}={value}");
+                full_key += value;
+            }
+            qualifiers.extend(values);
+        }
+        let is_matching_bank = |bank: &str| {
+            (agents.iter().filter_map(|agent| bank.strip_prefix(agent)))
+                .any(|rest| is_concatenation(rest, &branches))
+        };
+        let mut keys = vec![full_key];
+        for (key, offset) in mapping.find_other_keys(id) {
+            let (bank, account) = key.split_at(*offset);
+            if is_matching_bank(bank.strip_suffix('/').unwrap_or_default())
+                && (account.strip_prefix(id))
+                    .is_some_and(|rest| is_concatenation(rest, &qualifiers))
+            {
+                keys.push(key.clone());
             }
         }
-        let ids = [qualified_id.as_str(), id];
-        let ids = &ids[..if qualified_id == id { 1 } else { 2 }];
-        let keys = ids
-            .iter()
-            .flat_map(|id| prefixes.iter().map(move |prefix| format!("{prefix}{id}")));
-        Ok(keys.collect())
+        Ok(keys)
     }
+}
+
+/// Returns the text at each of `paths` in `element`, prefixed with `label`.
+fn list_qualifiers(element: Option<&Element>, label: &str, paths: &[&str]) -> Result<Vec<String>> {
+    (paths.iter())
+        .filter_map(|path| element?.find_text(path).transpose())
+        .map(|text| Ok(format!("{label}{}", text?)))
+        .collect()
+}
+
+/// Whether `text` consists of any of the nonempty `qualifiers`, in any order.
+fn is_concatenation(text: &str, qualifiers: &[String]) -> bool {
+    text.is_empty()
+        || (qualifiers.iter())
+            .filter_map(|qualifier| text.strip_prefix(qualifier))
+            .any(|rest| is_concatenation(rest, qualifiers))
 }
 
 fn find_first_text<'a>(element: Option<&'a Element>, paths: &[&str]) -> Result<Option<&'a str>> {

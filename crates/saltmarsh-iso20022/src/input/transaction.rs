@@ -212,6 +212,7 @@ fn check_original_transaction(original: &Element) -> Result<()> {
     for path in [
         "ReqdColltnDt",
         "CdtrSchmeId",
+        "PmtTpInf/SeqTp",
         "MndtRltdInf/MndtId",
         "MndtRltdInf/DrctDbtMndt",
     ] {
@@ -220,6 +221,13 @@ fn check_original_transaction(original: &Element) -> Result<()> {
             "OrgnlTxRef has {path}, {DIRECT_DEBIT_REASON}"
         );
     }
+    let instrument = original
+        .find_text("PmtTpInf/LclInstrm/Cd")?
+        .unwrap_or_default();
+    ensure!(
+        !["CORE", "COR1", "B2B"].contains(&instrument),
+        "OrgnlTxRef/PmtTpInf/LclInstrm is {instrument}, {DIRECT_DEBIT_REASON}"
+    );
     ensure!(
         original.find_text("PmtMtd")? != Some("DD"),
         "OrgnlTxRef/PmtMtd is DD, {DIRECT_DEBIT_REASON}"

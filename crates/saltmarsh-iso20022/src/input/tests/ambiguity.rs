@@ -276,3 +276,58 @@ fn clearing_id_does_not_bypass_the_entry_of_a_branch() {
         parse_with_mapping(text, &mapping).map(|message| message.file.rows[0].transfer.payee);
     assert_ne!(payee, Ok(AccountId(700)), "the bank's account is paid");
 }
+
+#[test]
+fn entry_whose_qualifiers_all_agree_with_the_message_refuses_it() {
+    let agent = "<Nm>B A/S</Nm></FinInstnId><BrnchId><Id>2</Id><Nm>Lyon</Nm></BrnchId>";
+    let creditor = replace_text(CREDITOR, "</FinInstnId>", agent)
+        + "<CdtrAcct><Id><Othr><Id>55/1</Id><SchmeNm><Prtry>BGNR</Prtry></SchmeNm><Issr>X</Issr></Othr></Id>\
+           <Tp><Cd>SVGS</Cd></Tp></CdtrAcct>";
+    let text = replace_text(&build_credit_transfer(), CREDITOR, &creditor);
+    let find_payee = |key: &str| {
+        let mapping = MAPPING.replace("[agents]", &format!("'{key}' = 704\n[agents]"));
+        parse_with_mapping(&text, &mapping).map(|message| message.file.rows[0].transfer.payee.0)
+    };
+    let full_key = "BBBBFRPP;branch=2/55/1;scheme=BGNR;issuer=X;type=SVGS";
+    assert_eq!(find_payee(full_key), Ok(704));
+    for key in [
+        "BBBBFRPP/55/1;scheme=BGNR",
+        "BBBBFRPP/55/1;type=SVGS;issuer=X",
+        "BBBBFRPP;branch=Lyon/55/1",
+        "name=B A/S/55/1",
+        "name=B A/S;branch=2/55/1;type=SVGS",
+        ";branch=2/55/1",
+        "55/1",
+    ] {
+        let error = find_payee(key).unwrap_err();
+        assert!(error.contains(full_key), "{key}: {error}");
+    }
+    for key in [
+        "CCCCFRPP/55/1",
+        "BBBBFRPP/55/12",
+        "BBBBFRPP/1/55/1",
+        "BBBBFRPP;branch=22/55/1",
+        "BBBBFRPP/55/1;scheme=BGNR;issuer=Y",
+        "name=C A/S/55/1",
+    ] {
+        assert_eq!(find_payee(key), Ok(700), "{key}");
+    }
+}
+
+#[test]
+fn refuses_a_return_with_the_payment_type_of_a_direct_debit() {
+    let build_text = |content: &str| {
+        build_return(&[&format!(
+            "<OrgnlTxRef><PmtTpInf>{content}</PmtTpInf></OrgnlTxRef>"
+        )])
+    };
+    for content in [
+        "<SeqTp>RCUR</SeqTp>",
+        "<LclInstrm><Cd>CORE</Cd></LclInstrm>",
+        "<LclInstrm><Cd>B2B</Cd></LclInstrm>",
+    ] {
+        assert_refusal(&build_text(content), "returns a direct debit");
+    }
+    let text = build_text("<LclInstrm><Cd>INST</Cd></LclInstrm>");
+    assert_eq!(list_payments(text), [(0, 700, 700)]);
+}
