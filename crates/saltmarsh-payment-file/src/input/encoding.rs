@@ -49,18 +49,28 @@ impl EncodingChecker {
                 .ok()
                 .filter(|_| !has_unmappable_characters)
         };
-        // Valid text such as `TVÅ–1` can spell one foreign character, so that needs the whole row.
+        let decoded_field = decode_again(field);
+        // `CAFÉ–12` would be `CAFɖ12`.
+        if has_only_pairs(field, "–—’№\u{a0}")
+            && (decoded_field.as_ref()).is_some_and(|text| {
+                (text.chars()).all(|character| character.is_ascii() || is_rare_character(character))
+            })
+        {
+            return Ok(());
+        }
+        // Valid text can spell one foreign character, as Cyrillic `Р–15` spells `Ж15`, so that needs the whole row.
         let is_plausible = |text: String| {
-            text.chars()
-                .filter(|character| !character.is_ascii())
-                .count()
-                > 1
-                || !encoding.encode(&text).2
+            let characters = Vec::from_iter(text.chars().filter(|character| !character.is_ascii()));
+            match characters[..] {
+                ['\u{400}'..='\u{4ff}'] if has_only_pairs(field, "–№") => false,
+                [_] => !encoding.encode(&text).2,
+                _ => true,
+            }
         };
         ensure!(
             !self.is_also_utf_8
                 && decode_again(row_text).is_none()
-                && !decode_again(field).is_some_and(is_plausible),
+                && !decoded_field.is_some_and(is_plausible),
             "{field:?} can be UTF-8 that was read in another encoding, which would make it another identifier; \
              the file was read as {}. Export it in the encoding of the mapping, or correct that setting. \
              If earlier files were paid with this spelling, also remove their rows",
@@ -68,4 +78,27 @@ impl EncodingChecker {
         );
         Ok(())
     }
+}
+
+/// Whether every second non-ASCII character of `field` is in `punctuation`.
+fn has_only_pairs(field: &str, punctuation: &str) -> bool {
+    (field.chars().filter(|character| !character.is_ascii()))
+        .skip(1)
+        .step_by(2)
+        .all(|character| punctuation.contains(character))
+}
+
+/// Whether `character` has two bytes in UTF-8, and is obsolete, phonetic, an annotation or of a rare script.
+fn is_rare_character(character: char) -> bool {
+    matches!(
+        character,
+        'Ŗ' | 'ŗ'
+            | '\u{1c0}'..='\u{217}'
+            | '\u{21c}'..='\u{2af}'
+            | '\u{4c0}'..='\u{52f}'
+            | '\u{590}'..='\u{5cf}'
+            | '\u{600}'..='\u{61f}'
+            | '\u{700}'..='\u{77f}'
+            | '\u{7c0}'..='\u{7ff}'
+    )
 }

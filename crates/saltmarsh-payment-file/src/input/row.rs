@@ -246,13 +246,19 @@ impl<'a> RowParser<'a> {
                 table.get_text(),
             )?;
             let part = table.get_field(index);
-            let is_placeholder = match Some(index) == columns.reference_index {
-                true => !is_absent_reference(part) && is_missing_value(part),
-                false => is_missing_part(part),
+            let (is_placeholder, remedy) = match Some(index) == columns.reference_index {
+                true => (
+                    !is_absent_reference(part) && is_missing_value(part),
+                    "omit it, or use a unique value",
+                ),
+                false => (
+                    is_missing_part(part),
+                    "state the part's value, because an empty part can recur too",
+                ),
             };
             ensure!(
                 !is_placeholder,
-                "{} {part:?} is a placeholder; omit it, or use a unique value. \
+                "{} {part:?} is a placeholder; {remedy}. \
                  That changes the reference, so remove the row if an earlier file has paid it",
                 columns.keys[index]
             );

@@ -273,3 +273,41 @@ fn refuses_a_misread_reference_beside_valid_text() {
     let text = build_text("EndToEndId;name", "MÃœLLER-17;Müller");
     assert_refused(&text, "", "UTF-8");
 }
+
+#[test]
+fn accepts_a_letter_before_typographic_punctuation() {
+    for reference in ["CAFÉ–12", "JOSÉ’S 12", "TVÅ–1", "JOSÉ’S CAFÉ–1"] {
+        let file = parse_text(&build_text("EndToEndId", reference)).unwrap();
+        assert_eq!(get_first_reference(&file), Some(parse_reference(reference)));
+    }
+    let cyrillic = "encoding = 'windows-1251'";
+    for reference in ["Р–15", "Р№16"] {
+        let text = build_text("EndToEndId;note", &format!("{reference};Аренда"));
+        let file = parse_with_mapping(encoding_rs::WINDOWS_1251.encode(&text).0, cyrillic).unwrap();
+        assert_eq!(get_first_reference(&file), Some(parse_reference(reference)));
+    }
+    assert_refused(&build_text("EndToEndId", "Ж15"), cyrillic, "UTF-8");
+    for value in ["Ã–L-1;Müller", "PETRAITÄ–-1;Rent", "Ð–15;Rent", "Å‚-1;Rent"] {
+        assert_refused(&build_text("EndToEndId;note", value), "", "UTF-8");
+    }
+}
+
+#[test]
+fn error_for_a_missing_part_does_not_advise_an_empty_part() {
+    let text = build_text("Month;EndToEndId", "NULL;A1");
+    let message = parse_with_mapping(text, "columns.Month = 'reference_part'").unwrap_err();
+    assert!(!message.contains("omit it"), "{message}");
+}
+
+#[test]
+#[should_panic(expected = "a missing part gives a recurring reference")]
+fn missing_part_gives_no_recurring_reference() {
+    for part in ["0000-00-00", "-", "NA", ""] {
+        let text = build_text("Month;EndToEndId", &format!("{part};A1"));
+        let result = parse_with_mapping(text, "columns.Month = 'reference_part'");
+        assert!(
+            !result.is_ok_and(|file| get_first_reference(&file).is_some()),
+            "a missing part gives a recurring reference: {part:?}"
+        );
+    }
+}
