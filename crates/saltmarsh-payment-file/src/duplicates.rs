@@ -7,9 +7,10 @@ use saltmarsh_client::outbox::{
     BatchTag, ContentQuery, Outbox, OutboxError, Payment, PaymentReceipt, RecordStatus,
 };
 use saltmarsh_types::{Reference, Transfer};
+use uuid::Version;
 
 use crate::identity::{ReferencePrefix, get_reference_prefix, get_run_tag};
-use crate::input::Row;
+use crate::input::{PaymentFile, Row};
 
 /// It covers a weekend with two holidays, and is shorter than a weekly schedule.
 pub const DEFAULT_DUPLICATE_WINDOW_HOURS: u32 = 120;
@@ -18,6 +19,13 @@ pub const DEFAULT_DUPLICATE_WINDOW_HOURS: u32 = 120;
 const MIN_DATE_MS: u64 = 946_684_800_000;
 /// A date that precedes a payment by more than a year is a constant of the export, and not its due date.
 const MAX_PAYMENT_DELAY_MS: u64 = 365 * 24 * 3_600_000;
+/// Two dates that are closer can be one day. It is 24 hours, less the second by which a registration rounds up.
+const MIN_DATE_GAP_MS: u64 = 24 * 3_600_000 - 999;
+
+/// Whether `timestamp_ms` is in the year from `date_ms`.
+fn follows_date(timestamp_ms: u64, date_ms: u64) -> bool {
+    (timestamp_ms.checked_sub(date_ms)).is_some_and(|delay_ms| delay_ms <= MAX_PAYMENT_DELAY_MS)
+}
 
 /// Returns the latest reading of the execution date of `row`, if that can distinguish its payment.
 pub fn find_date_ms(row: &Row) -> Option<u64> {
@@ -60,9 +68,12 @@ impl Candidate<'_> {
         !self.has_attempts && (!self.has_own_reference() || self.find_source().is_none())
     }
 
-    /// Whether its reference is the UETR of a message, which no spreadsheet has changed.
-    pub fn has_uetr(&self) -> bool {
-        self.has_own_reference() && self.row.transfer.options.message_digest.is_some()
+    /// Whether its reference is a UETR, which no spreadsheet changes. `file` has the row.
+    pub fn has_uetr(&self, file: &PaymentFile) -> bool {
+        let is_in_uetr_column =
+            file.has_uetr_column && self.reference.0.get_version() == Some(Version::Random);
+        self.has_own_reference()
+            && (is_in_uetr_column || self.row.transfer.options.message_digest.is_some())
     }
 
     fn build_query(&self) -> ContentQuery {
@@ -113,10 +124,9 @@ impl DuplicateSearch {
 
     /// Whether `timestamp_ms` is in the window of `candidate`, or follows its date.
     pub fn covers_time(&self, candidate: &Candidate, timestamp_ms: u64) -> bool {
-        let delay_ms =
-            find_date_ms(candidate.row).and_then(|date_ms| timestamp_ms.checked_sub(date_ms));
         timestamp_ms >= self.get_start_ms(candidate)
-            || delay_ms.is_some_and(|delay_ms| delay_ms <= MAX_PAYMENT_DELAY_MS)
+            || find_date_ms(candidate.row)
+                .is_some_and(|date_ms| follows_date(timestamp_ms, date_ms))
     }
 
     /// Returns, by row index, the latest payment that has a candidate's payer, payee and amount, if it is
@@ -161,30 +171,38 @@ impl DuplicateSearch {
             if payments.is_empty() {
                 continue;
             }
-            // A late payment of an earlier date can hide the row's own one, so the search is repeated without it.
-            let (mut row_dates, mut queries) = (HashMap::new(), Vec::new());
+            // A payment that no row is compared with can hide an earlier one, so the search is repeated without it.
+            let (mut row_dates, mut queries) = (HashMap::<_, HashSet<_>>::new(), Vec::new());
             for candidate in &group {
                 let query = candidate.build_query();
                 if (payments.get(&query)).is_some_and(|found| found.timestamp_ms() < start_ms) {
-                    let date_ms = row_dates.entry(query.content).or_insert(u64::MAX);
-                    if find_date_ms(candidate.row).is_some() {
-                        *date_ms = candidate.row.execution_time.earliest_ms.min(*date_ms);
-                    }
+                    let earliest_ms = candidate.row.execution_time.earliest_ms;
+                    (row_dates.entry(query.content).or_default())
+                        .extend(find_date_ms(candidate.row).map(|date_ms| (earliest_ms, date_ms)));
                     queries.push(query);
                 }
             }
             let latest_dates = self.latest_dates.clone();
-            let has_earlier_date = move |found: &PaymentReceipt| {
-                (latest_dates.get(&found.batch_tag()))
-                    .is_some_and(|date_ms| Some(date_ms) < row_dates.get(&found.payment.content()))
+            let is_compared = move |found: &PaymentReceipt| {
+                let run_date_ms = latest_dates.get(&found.batch_tag());
+                let mut dates = row_dates
+                    .get(&found.payment.content())
+                    .into_iter()
+                    .flatten();
+                found.timestamp_ms() >= start_ms
+                    || dates.any(|&(earliest_ms, date_ms)| {
+                        follows_date(found.timestamp_ms(), date_ms)
+                            && run_date_ms.is_none_or(|&run_date_ms| {
+                                earliest_ms.saturating_sub(run_date_ms) < MIN_DATE_GAP_MS
+                            })
+                    })
             };
-            queries.retain(|query| has_earlier_date(&payments[query]));
+            queries.retain(|query| !is_compared(&payments[query]));
             if !queries.is_empty() {
                 for query in &queries {
                     payments.remove(query);
                 }
-                let is_match =
-                    move |found: &PaymentReceipt| is_match(found) && !has_earlier_date(found);
+                let is_match = move |found: &PaymentReceipt| is_match(found) && is_compared(found);
                 let queries = queries.into_iter().collect();
                 payments.extend(
                     outbox

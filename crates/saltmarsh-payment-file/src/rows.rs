@@ -127,14 +127,23 @@ impl<'a> Rows<'a> {
                     .iter()
                     .filter(|found| found.payment.payee != payment.payee)
                 {
-                    if self.file.is_from_results {
+                    if self.file.is_from_results && self.file.can_include_payee(row_index) {
                         self.add_corrected_row(row_index, found);
                     }
                 }
             }
         }
-        if self.file.has_references_per_payee() || self.file.has_reference_payees {
-            let candidates = self.list_candidates();
+        let mut candidates = Vec::new();
+        if self.file.is_from_results {
+            candidates = self.list_candidates();
+            candidates.retain(|candidate| {
+                !candidate.build_payment().has_derived_reference()
+                    && self.file.can_include_payee(candidate.row_index)
+            });
+        } else if self.file.has_references_per_payee() || self.file.has_reference_payees {
+            candidates = self.list_candidates();
+        }
+        if !candidates.is_empty() {
             for (row_index, found) in
                 find_corrected_payments(outbox, status, self.file, &candidates).await?
             {
@@ -149,10 +158,14 @@ impl<'a> Rows<'a> {
         Ok(has_attempts)
     }
 
-    /// Makes the duplicate check compare the row with all equal payments from `first_payment` on.
+    /// Makes the duplicate check compare the row with all equal payments from `first_payment` on. If
+    /// references include the payee, the new payee can have received the invoice at any earlier time too.
     fn add_corrected_row(&mut self, row_index: usize, first_payment: &PaymentReceipt) {
         self.corrected_rows.insert(row_index);
-        self.corrected_start_ms = self.corrected_start_ms.min(first_payment.timestamp_ms());
+        self.corrected_start_ms = match self.file.has_reference_payees {
+            true => 0,
+            false => self.corrected_start_ms.min(first_payment.timestamp_ms()),
+        };
     }
 
     /// Returns whether every row is final now. Otherwise the open rows need another update.

@@ -348,7 +348,9 @@ impl<'a> Run<'a> {
         }
         if let Some(found) = registrations.find_similar_run(&self.rows.identity, own, start_ms)
             && !file.is_from_results
-            && candidates.iter().any(|row| row.is_new() && !row.has_uetr())
+            && candidates
+                .iter()
+                .any(|row| row.is_new() && !row.has_uetr(file))
         {
             return Err(RunError::SimilarRun {
                 run_tag: get_run_tag(found.payment.reference),

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use csv::StringRecord;
 use saltmarsh_client::{normalize_number, parse_reference};
 use saltmarsh_types::{AccountId, Digest, Encode, Reference};
+use uuid::Version;
 
 use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
 use super::columns::Columns;
@@ -33,6 +34,8 @@ pub struct PaymentFile {
     pub(crate) reference_errors: Vec<(usize, String)>,
     /// Whether the file is results whose references include a payee.
     pub(crate) has_reference_payees: bool,
+    /// Whether the reference column is named `UETR`.
+    pub(crate) has_uetr_column: bool,
     /// With `references_per_payee`, the source fields that precede the payee in a reference's text.
     reference_text_indexes: Vec<usize>,
     /// Whether the input itself proves that it is complete.
@@ -64,6 +67,7 @@ impl PaymentFile {
             is_from_results: false,
             reference_errors: Vec::new(),
             has_reference_payees: false,
+            has_uetr_column: false,
             truncation: None,
             source_fields: StringRecord::new(),
             skipped_fields: StringRecord::new(),
@@ -100,6 +104,8 @@ impl PaymentFile {
             reference_text_indexes: text_indexes.filter_map(find_source_index).collect(),
             is_from_results: mapping.is_from_results,
             has_reference_payees: columns.roles.contains(&Role::ReferencePayee),
+            has_uetr_column: (columns.reference_index)
+                .is_some_and(|index| columns.keys[index].eq_ignore_ascii_case("UETR")),
             ..Self::new_complete(source_names, format)
         }
     }
@@ -166,6 +172,19 @@ impl PaymentFile {
 
     pub(crate) fn has_references_per_payee(&self) -> bool {
         !self.reference_text_indexes.is_empty()
+    }
+
+    /// Whether the reference of `rows[row_index]`, a row from results, can include a payee. Results of
+    /// release 0.5.0 do not state that, so it holds for any hashed text that is not one source field.
+    pub(crate) fn can_include_payee(&self, row_index: usize) -> bool {
+        self.has_reference_payees
+            || (self.rows[row_index].transfer.reference).is_some_and(|reference| {
+                reference.0.get_version() == Some(Version::Custom)
+                    && !self.list_source_fields(row_index).any(|field| {
+                        field.parse::<Reference>().is_err()
+                            && parse_reference(normalize_number(field)) == reference
+                    })
+            })
     }
 
     /// Returns the reference that `references_per_payee` would give `rows[row_index]` with `payee`.

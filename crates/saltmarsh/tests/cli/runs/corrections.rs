@@ -161,3 +161,51 @@ fn export_recognizes_an_invoice_whose_payer_and_payee_were_corrected() {
     pay_export(&testbed, "tuesday", &lines, "");
     testbed.assert_paid(721, &[100]);
 }
+
+#[test]
+fn pays_a_correction_whose_payee_has_received_another_invoice_of_that_amount() {
+    let testbed = Testbed::start();
+    testbed.write_lines("erp.toml", "references_per_payee = false");
+    let header = "payer,payee,amount_EUR,EndToEndId";
+    testbed.drain_account(1);
+    pay_export(
+        &testbed,
+        "monday",
+        &format!("{header}|1,720,1.00,INV-1"),
+        "",
+    )
+    .assert_result(3, "");
+    testbed.fund_account(1);
+    pay_export(&testbed, "other", &format!("{header}|1,721,1.00,INV-2"), "").assert_result(0, "");
+    pay_correction(&testbed, "monday", "corrected", [",720,100,", ",721,100,"]);
+    testbed.assert_paid(721, &[100, 100]);
+}
+
+#[test]
+fn refuses_the_correction_to_a_payee_that_was_paid_before_the_rejection() {
+    let mut testbed = Testbed::start();
+    testbed.write_lines("erp.toml", PER_PAYEE_MAPPING);
+    let lines = format!("{PER_PAYEE_HEADER}|1,721,1.00,INV-1,May");
+    pay_export(&testbed, "first", &lines, "").assert_result(0, "");
+    testbed.advance_time(144);
+    testbed.drain_account(1);
+    pay_export(&testbed, "second", &lines.replace("721", "720"), "").assert_result(3, "");
+    testbed.fund_account(1);
+    pay_correction(&testbed, "second", "corrected", [",720,100,", ",721,100,"]);
+    testbed.assert_paid(721, &[100]);
+}
+
+#[test]
+fn refuses_a_row_without_reference_payee_that_a_correction_has_paid() {
+    let testbed = start_with_rejected_invoice();
+    testbed.drain_account(1);
+    let lines = format!("{PER_PAYEE_HEADER}|1,721,1.00,INV-1,May");
+    pay_export(&testbed, "tuesday", &lines, "").assert_result(3, "");
+    testbed.fund_account(1);
+    pay_correction(&testbed, "monday", "corrected", [",720,100,", ",721,100,"])
+        .assert_result(0, "");
+    // The results of release 0.5.0 have no column with this name.
+    let output = pay_correction(&testbed, "tuesday", "copy", ["reference_payee", "note"]);
+    testbed.assert_paid(721, &[100]);
+    output.assert_result(1, "line 2: batch");
+}

@@ -251,3 +251,51 @@ fn resumes_a_registered_run_with_a_placeholder_but_starts_none() {
     (testbed.pay_rows("a/1.csv may --retry-rejected", rows)).assert_result(0, "");
     testbed.assert_paid(700, &[1, 2]);
 }
+
+#[test]
+fn refuses_a_row_whose_day_an_earlier_run_has_spelled_differently() {
+    let (mut testbed, day) = (Testbed::start(), &format_date(-48)[..10]);
+    for (payee, time) in [(700, ""), (701, "T00:00:00+01:00")] {
+        let row = format!("0,{payee},5,,,{day}{time}");
+        (testbed.pay_rows(&format!("a/1.csv first-{payee}"), &row)).assert_result(0, "");
+    }
+    testbed.advance_time(144);
+    for (payee, time) in [(700, " 23:30"), (701, "")] {
+        testbed.pay_rows("a/1.csv copy", &format!("0,{payee},5,,,{day}{time}"));
+        testbed.assert_paid(payee, &[5]);
+    }
+}
+
+#[test]
+fn refuses_a_dated_row_although_an_equal_payment_follows_its_year() {
+    let mut testbed = Testbed::start();
+    let row = format!("0,700,5,,,{}", format_date(-360 * 24));
+    testbed.pay_rows("a/1.csv first", &row).assert_result(0, "");
+    testbed.advance_time(168);
+    (testbed.pay_rows("a/1.csv next", "0,700,5,,,")).assert_result(0, "");
+    testbed.advance_time(168);
+    testbed.pay_rows("a/1.csv copy", &format!("{row}|0,701,1,,,"));
+    testbed.assert_paid(700, &[5, 5]);
+}
+
+#[test]
+fn pays_two_csv_files_with_different_uetrs_and_an_equal_amount() {
+    let testbed = Testbed::start();
+    for number in 1..=2 {
+        let row = format!("1,700,5.00,0b1e4c52-7d3a-4f61-9a28-5c6e7f809a1{number}");
+        testbed.write_lines("a/1.csv", &format!("payer,payee,amount_EUR,UETR|{row}"));
+        testbed.pay_file(&format!("a/1.csv --run-id run-{number} --no-control-total"));
+    }
+    testbed.assert_paid(700, &[500, 500]);
+}
+
+#[test]
+#[should_panic(expected = "the payments to account 700")]
+fn refuses_a_row_whose_day_an_earlier_run_has_spelled_over_24_hours_earlier() {
+    let (mut testbed, day) = (Testbed::start(), &format_date(-48)[..10]);
+    let row = format!("0,700,5,,,{day}T00:00:00+01:00");
+    testbed.pay_rows("a/1.csv first", &row).assert_result(0, "");
+    testbed.advance_time(144);
+    testbed.pay_rows("a/1.csv copy", &format!("0,700,5,,,{day} 23:30"));
+    testbed.assert_paid(700, &[5]);
+}
