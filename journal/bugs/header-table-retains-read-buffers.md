@@ -6,11 +6,13 @@
 
 **Cause.** h2 0.4.21 stores `:path`, `:authority`, `:scheme` and `:protocol` as slices of its read buffer or its Huffman buffer (`hpack/decoder.rs`, `take`), and copies only other fields. So each of 110 entries can retain a buffer, which no budget counted.
 
-**Fix.** `header_table.rs` finds those entries in the input, and charges the connection for their buffers. Above the limit, the largest connection of the largest owner closes.
-A request's URI is copied, because it is such a slice too.
+**Failed attempt.** A scanner found those entries in the input, and charged the connection for their buffers. It kept the 700 connections to 32 MB. An independent test, by a model, found two faults, and it was undone:
+
+- A HEADERS frame whose stream depends on itself is reset without being decoded. The scanner counted its fields as evictions, so 665 connections retained 1.3 GB again.
+- It overcharged ordinary clients. Of 40 connections that alternated a batch of 9 kB and a read, 11 were closed although the node had grown by 10 MB.
+
+A second model of h2's decoder can always differ from it. The fix belongs in h2, which should copy these fields too.
 
 **Rejected.** A smaller `SETTINGS_HEADER_TABLE_SIZE` binds only honest clients: h2 checks it only if the client announces a new size. A fixed charge for the worst case would be over 10 MB per connection.
 
-**Test.** `header_tables_stay_within_the_memory_bound`. The copy of the URI has none.
-
-**Cost.** Each header byte is scanned once more, and each HTTP/2 request allocates its URI. Neither was measured. A client that indexes paths between large bodies, as Go's does, is charged up to about 8 MB per connection.
+**Expected failure.** `header_tables_stay_within_the_memory_bound`.

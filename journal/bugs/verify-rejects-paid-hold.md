@@ -9,3 +9,5 @@
 **Fix.** Both verifiers ignore a hold whose acceptance is in the same file, also with `--require-settled`.
 
 **Test.** `verify_accepts_the_proof_of_an_accepted_hold`.
+
+**Open.** Both verifiers still exit with 3 if the range of `proof hold` has another, unpaid hold, which is usual for a busy bank. An independent test of this fix, by a model, found that.

@@ -177,10 +177,6 @@ impl ConnectionHandler {
                 public_job_lock: Arc::clone(&public_job_lock),
             });
             let is_http2 = request.version() == Version::HTTP_2;
-            // The URI is a slice of a read buffer, which a waiting request would retain.
-            if is_http2 && let Ok(uri) = request.uri().to_string().parse() {
-                *request.uri_mut() = uri;
-            }
             // HTTP/1.1 cannot announce a close between requests, so a later one could be lost.
             let is_last_request = !is_http2 && last_valid_token.lock().is_none();
             if !is_http2 && !is_last_request {
@@ -236,8 +232,7 @@ impl ConnectionHandler {
                 sleep(IDLE_INTERVAL).await;
             }
         };
-        let stream = MeteredStream::new(stream, credit.clone());
-        let stream = TokioIo::new(stream.with_header_table_meter(connection.clone()));
+        let stream = TokioIo::new(MeteredStream::new(stream, credit.clone()));
         let mut session = pin!(self.builder.serve_connection(stream, service));
         tokio::select! {
             result = session.as_mut() => return result,

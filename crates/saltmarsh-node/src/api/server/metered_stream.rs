@@ -17,7 +17,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
-use super::header_table::HeaderTableMeter;
 use crate::api::state::connections::{Connection, RequestPermit};
 
 const CREDIT_PER_TURN_BYTES: isize = 16 << 10;
@@ -202,7 +201,6 @@ pub struct MeteredStream<S> {
     body_read_duration: Duration,
     linger_timer: Option<Pin<Box<Sleep>>>,
     half_close_timer: Option<Pin<Box<Sleep>>>,
-    header_table: Option<HeaderTableMeter>,
 }
 
 impl<S> MeteredStream<S> {
@@ -214,13 +212,7 @@ impl<S> MeteredStream<S> {
             body_read_duration: Duration::ZERO,
             linger_timer: None,
             half_close_timer: None,
-            header_table: None,
         }
-    }
-
-    pub fn with_header_table_meter(mut self, connection: Arc<Connection>) -> Self {
-        self.header_table = Some(HeaderTableMeter::new(connection));
-        self
     }
 }
 
@@ -247,9 +239,6 @@ impl<S: AsyncRead + Unpin> MeteredStream<S> {
             ready!(timer.as_mut().poll(context));
         }
         result?;
-        if let Some(header_table) = &mut self.header_table {
-            header_table.charge_input(prefix.filled());
-        }
         buffer.advance(byte_count);
         Poll::Ready(Ok(byte_count))
     }

@@ -3,7 +3,6 @@
 mod accept_queue;
 mod connection;
 mod credentials;
-mod header_table;
 mod metered_stream;
 mod request_body;
 mod response_body;

@@ -108,7 +108,9 @@ fn pays_once_if_two_hosts_register_at_once() {
         [0, 1]
     );
     let rents = ["0,700,8,LEASE-7,,2020-01-28", "0,700,8,LEASE-7,,2020-02-27"];
-    assert_eq!(pay_together(["january", "february"], rents), [0, 8]);
+    // The runs have equal accounts and amounts. Without the option, that rule can refuse the later one first.
+    let run_ids = ["january --allow-duplicate", "february --allow-duplicate"];
+    assert_eq!(pay_together(run_ids, rents), [0, 8]);
     testbed.assert_paid(700, &[1, 2, 4, 8]);
 }
 
