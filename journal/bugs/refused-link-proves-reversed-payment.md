@@ -6,7 +6,7 @@
 
 **Cause.** If the proof that links an old certificate to a recent one failed, `link_block` fell back to the weaker check for heights.
 
-**Fix.** The fallback has the caller's purpose, so a proof needs the link or the records of f + 1 validators. Only a link to the client's earlier tip keeps the weaker check.
+**Fix.** The fallback has the caller's purpose, so a proof needs the link or the records of f + 1 validators. Only a validator's [link to the client's earlier tip](refused-link-hides-reversed-tip.md) keeps the weaker check.
 
 **Cost.** Such a client refuses a certificate that is over `batch_ttl_ms` old while its server lacks that block's header.
 
