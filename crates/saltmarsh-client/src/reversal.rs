@@ -277,8 +277,10 @@ impl Client {
                 // The header can be pruned, or in an archive that is unavailable.
                 Err(_) => {
                     let requested = RequestTime::now().not_before(header.timestamp_ms);
-                    // The caller takes nothing from an earlier tip, and a pinned one trusts `endpoint`.
-                    let purpose = match is_higher || self.pinned_validator.is_some() {
+                    // A feed's position depends on the earlier tip. Only a validator is trusted with heights.
+                    let purpose = match is_higher {
+                        _ if self.pinned_validator.is_some() => Purpose::Height,
+                        true if self.is_untrusted_follower(endpoint.validator) => Purpose::Proof,
                         true => Purpose::Height,
                         false => purpose,
                     };

@@ -414,3 +414,42 @@ async fn replaced_client_advises_a_new_client_for_an_unresolved_batch() {
         "{message}"
     );
 }
+
+/// Returns a client of only `server`, which omits the record of a restart and refuses block proofs.
+async fn prepare_unlinked_tip(server: ValidatorId, is_reversal: bool) -> (Fixture, Client) {
+    let fixture = Fixture::start(4).await;
+    let (batch, execution) = fixture.settle_amounts(&[1]).await;
+    let client = connect_client(&fixture, |options| {
+        options.endpoints.truncate(1);
+        options.endpoints[0].validator = server;
+        options.read_timeout = Duration::from_secs(8);
+    });
+    let claims = [api::ClaimRequest::for_batch(batch.key())];
+    client.get_proof(&claims).await.unwrap();
+    let ledger = &fixture.network.ledger;
+    let next_height = ledger.state().get_height().next();
+    let height = match is_reversal {
+        true => execution.height,
+        false => next_height,
+    };
+    restart_network(&fixture, height, false);
+    *fixture.network.validators[0].restart_history.lock() = None;
+    fixture.network.set_behavior([0], Behavior::LoseArchive);
+    wait_until(|| ledger.state().get_height() > next_height).await;
+    (fixture, client)
+}
+
+#[tokio::test]
+async fn follower_that_refuses_a_block_proof_replaces_no_reversed_tip() {
+    let (fixture, client) = prepare_unlinked_tip(ValidatorId::FIRST_FOLLOWER, true).await;
+    let result = client.get_finalized_height().await;
+    assert!(result.is_err(), "an unlinked block is accepted: {result:?}");
+    fixture.network.set_behavior([0], Behavior::Honest);
+    assert_replaced(client.get_finalized_height().await);
+}
+
+#[tokio::test]
+async fn client_of_one_validator_continues_without_the_header_of_its_tip() {
+    let (_fixture, client) = prepare_unlinked_tip(ValidatorId(0), false).await;
+    client.get_finalized_height().await.unwrap();
+}
