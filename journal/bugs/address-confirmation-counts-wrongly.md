@@ -7,6 +7,8 @@
 | Case | Cause |
 |---|---|
 | The genesis has seven validators, and the participant lists all four current ones. | A new process compares their number with 2f + 1 of the genesis, so it requires no confirmation. |
-| The participant also lists a follower, which relays `/v1/identity` to the previous address. | `probe_epochs` counts every endpoint with a configured `url`, even a follower. |
+| The participant also lists a follower, which relays `/v1/identity` to the previous address. | `probe_epochs` counted every endpoint with a configured `url`, even a follower. |
 
-**Open.** No fix was tried. The first case needs a threshold that does not depend on a validator set which the previous address can keep outdated.
+**Fix.** A follower's answer no longer counts (`follower_confirms_no_address`).
+
+**Open.** No fix of the first case was tried. It needs a threshold that does not depend on a validator set which the previous address can keep outdated.

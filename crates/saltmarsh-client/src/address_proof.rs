@@ -188,7 +188,9 @@ impl Client {
                 .await
                 .ok()?;
             let is_configured = pool.has_configured_url(probe.validator);
-            (is_configured || self.check_proof(&probe, &signed).is_ok()).then_some(())
+            let is_answer = is_configured || self.check_proof(&probe, &signed).is_ok();
+            // A follower can reveal a move, but any number of followers may be faulty.
+            (is_answer && !probe.validator.is_follower()).then_some(())
         };
         let mut asked = BTreeSet::new();
         let (mut attempts, mut answer_count) = (FuturesUnordered::new(), 0);

@@ -12,6 +12,8 @@ const MOVED: ValidatorId = ValidatorId(1);
 /// The indexes of the mocks at the successive addresses of [`MOVED`].
 const PREVIOUS_INDEX: usize = 1;
 const CURRENT_INDEX: usize = 4;
+/// For [`load_client`], a follower without a token that relays to the previous address.
+const FOLLOWER_INDEX: usize = 5;
 
 /// Validator 0 and the previous address are nearer than the others.
 async fn start_network() -> Fixture {
@@ -262,11 +264,15 @@ fn load_client(
 ) -> Client {
     let token_file = directory.path().join("token");
     files::write_secret_file(&token_file, b"secret").unwrap();
-    let endpoints = fixture.network.list_endpoints();
+    let mut endpoints = fixture.network.list_endpoints().to_vec();
+    endpoints.push(EndpointOptions {
+        validator: ValidatorId::FIRST_FOLLOWER,
+        ..endpoints[PREVIOUS_INDEX].clone()
+    });
     let entries = indexes.iter().map(|index| files::EndpointEntry {
         validator: endpoints[*index].validator,
         url: (endpoints[*index].url.clone()).filter(|_| !unconfigured_indexes.contains(index)),
-        token_file: Some(token_file.clone()),
+        token_file: (*index != FOLLOWER_INDEX).then(|| token_file.clone()),
     });
     let file = files::ClientFile {
         participant,
@@ -301,6 +307,24 @@ async fn participant_that_lists_a_later_member_sends_no_token_to_a_previous_addr
             "the previous address has the token"
         );
     }
+}
+
+#[tokio::test]
+async fn follower_confirms_no_address() {
+    let (fixture, directory) = (start_network().await, tempfile::tempdir().unwrap());
+    publish_address(&fixture, CURRENT_INDEX, 1);
+    (fixture.network).set_behavior([PREVIOUS_INDEX], Behavior::SignGenesisAddress);
+    fixture.network.set_behavior([0, 2, 3], Behavior::Reset);
+    let (participant, indexes) = (Some(ParticipantId(0)), [0, 1, 2, 3, FOLLOWER_INDEX]);
+    let client = load_client(
+        &fixture,
+        &directory,
+        participant,
+        &indexes,
+        &[PREVIOUS_INDEX],
+    );
+    let _ = client.pin_validator(MOVED).get_account(PAYEE).await;
+    assert!(!has_received_token(&fixture, PREVIOUS_INDEX));
 }
 
 #[tokio::test(start_paused = true)]
