@@ -8,4 +8,4 @@
 
 **Fix.** Refused records no longer extend the wait. A silent or disputing peer extends it to 5 s.
 
-**Test.** `one_peer_with_retired_keys_neither_stops_the_others_nor_delays_them_by_10_s` covers the timeout. The refusal has no test.
+**Test.** `neither_one_member_nor_removed_validators_stop_the_others_with_retired_keys` covers the timeout. The refusal has no test.

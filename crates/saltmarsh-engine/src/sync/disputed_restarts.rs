@@ -57,8 +57,11 @@ impl DisputedRestarts {
             // An honest signer never returns to the incarnation that it has ended.
             let signer_ids = restart.signer_ids.iter();
             let refuting_ids = signer_ids.filter(|&&id| is_member(id) && has_own_incarnation(id));
-            // Removed validators count too, because the restart can have reversed their removal.
-            if peers.len() > max_faulty && refuting_ids.count() <= validators.max_faulty() {
+            // Removed validators alone must not stop the network.
+            if peers.len() > max_faulty
+                && peers.iter().copied().any(is_member)
+                && refuting_ids.count() <= validators.max_faulty()
+            {
                 return Err(EngineError::DisputedRestart {
                     incarnation: restart.incarnation,
                     peer_ids: peers.iter().map(|peer| peer.0).collect(),

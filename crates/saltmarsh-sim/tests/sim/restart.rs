@@ -799,10 +799,10 @@ fn reversed_members_stop_although_they_reach_each_other_before_the_signers() {
     assert!(error.contains("state a restart"), "{error}");
 }
 
-#[test]
-#[should_panic(expected = "the reversed members serve their chain")]
-fn reversed_members_serve_nothing_while_they_reach_no_signer() {
+/// Starts the reversed members and `signers`, and asserts that none of those members serves.
+fn check_reversed_members_serve_nothing(signers: &[usize]) {
     let mut cluster = reverse_replacement();
+    signers.iter().for_each(|&node| cluster.start_node(node));
     for node in 3..6 {
         // The checker would otherwise fail first.
         cluster.mark_byzantine(node);
@@ -818,28 +818,28 @@ fn reversed_members_serve_nothing_while_they_reach_no_signer() {
     assert!(!has_served, "the reversed members serve their chain");
 }
 
-/// Signer 2 is down, so only removed validators state the restart. The checker fails if 3, 4 or 5 serves or votes.
 #[test]
-fn reversed_members_stop_although_they_reach_only_removed_signers() {
-    let mut cluster = reverse_replacement();
-    for node in [0, 1, 3, 4, 5] {
-        cluster.start_node(node);
-    }
-    cluster.wait_until(TIMEOUT, |cluster| {
-        (3..6).all(|node| !cluster.is_running(node))
-    });
+#[should_panic(expected = "the reversed members serve their chain")]
+fn reversed_members_serve_nothing_while_they_reach_no_signer() {
+    check_reversed_members_serve_nothing(&[]);
 }
 
-/// A member or a removed validator has used the retired keys of the others.
+/// Signer 2 is down, so only removed validators state the restart.
 #[test]
-fn one_peer_with_retired_keys_neither_stops_the_others_nor_delays_them_by_10_s() {
-    for stating_node in [2, 0] {
+#[should_panic(expected = "the reversed members serve their chain")]
+fn reversed_members_stop_although_they_reach_only_removed_signers() {
+    check_reversed_members_serve_nothing(&[0, 1]);
+}
+
+/// Validator 2 has used the keys of the removed validators, or they have used its retired key.
+#[test]
+fn neither_one_member_nor_removed_validators_stop_the_others_with_retired_keys() {
+    for stating_nodes in [&[2][..], &[0], &[0, 1]] {
         let mut cluster = reverse_replacement();
         // The checker knows the restart, which these nodes cannot tell from a forged one.
         (3..6).for_each(|node| cluster.mark_byzantine(node));
-        for node in [stating_node, 3, 4, 5] {
-            cluster.start_node(node);
-        }
+        (stating_nodes.iter().copied().chain(3..6)).for_each(|node| cluster.start_node(node));
+        // The stating nodes must also delay the start by less than 10 s.
         for duration in [Duration::from_secs(9), TIMEOUT] {
             cluster.run_for(duration);
             assert!((3..6).all(|node| {

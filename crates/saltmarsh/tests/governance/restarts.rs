@@ -82,8 +82,9 @@ fn member_whose_rotation_is_reversed_stops_and_keeps_its_earlier_keys() {
     let mut network = start_backed_up_network();
     network.rotate_keys(3);
     network.add_validator("");
-    network.change_membership("--remove 0 1 2");
-    network.rotate_keys(4);
+    // Removed validators alone stop nobody, so signer 2 stays a member, with other keys.
+    network.change_membership("--remove 0 1");
+    network.rotate_keys(2);
     network.wait_until_voting(3, 4);
     let validator = select_validator(3);
     (network.workspace).run_command(&format!("{validator} backup rotated"));
@@ -101,16 +102,23 @@ fn member_whose_rotation_is_reversed_stops_and_keeps_its_earlier_keys() {
     );
 }
 
-#[test]
-fn reversed_quorum_needs_a_confirmation_and_learns_of_the_restart() {
+/// Backs up the signers, adds validator 4, and removes `removed_ids`.
+fn start_network_with_replaced_members(removed_ids: &str) -> Network {
     let mut network = start_backed_up_network();
     network.add_validator("");
     crate::wait_until_auditable(&network, 4, 1);
-    let approvals = network.approve_proposal("--remove 0 1 2 3").join(" ");
+    let removal = format!("--remove {removed_ids}");
+    let approvals = network.approve_proposal(&removal).join(" ");
     // The client may lose every validator that it knows before it has the result.
     (network.workspace).run_program(&format!("governance submit proposal.json {approvals}"));
     crate::wait_until_auditable(&network, 4, 2);
     wait_for_cached_epoch(&network, 2);
+    network
+}
+
+#[test]
+fn reversed_quorum_needs_a_confirmation() {
+    let mut network = start_network_with_replaced_members("0 1 2 3");
     let sign_arguments = plan_restart(&mut network);
     network.workspace.assert_failure(
         &format!("{} {sign_arguments}", select_validator(0)),
@@ -120,7 +128,19 @@ fn reversed_quorum_needs_a_confirmation_and_learns_of_the_restart() {
         &mut network,
         &format!("{sign_arguments} --confirm-stopped 4"),
     );
-    wait_for_disputed_exit(&mut network, 4);
+}
+
+#[test]
+fn member_whose_admission_is_reversed_learns_of_the_restart() {
+    let mut network = start_network_with_replaced_members("0 1 3");
+    let sign_arguments = plan_restart(&mut network);
+    finish_restart(&mut network, &sign_arguments);
+    // Signer 2 is a member with the same keys, so validator 4 can verify the records.
+    let _ = network.cluster.start_validator(4);
+    let reversed_directory = network.workspace.get_path("validators/4/data/reversed");
+    wait_until("validator 4 discards the reversed chain", || {
+        reversed_directory.exists()
+    });
 }
 
 #[test]
