@@ -2,6 +2,7 @@
 
 Each record describes a defect, its cause and its fix. [Known issues](../../docs/known-issues.md) lists the open ones, and the [journal](../README.md) the design decisions.
 
+- [The confirmation of an address counts the wrong endpoints](address-confirmation-counts-wrongly.md)
 - [`11:13:00PM` was paid 12 hours early](afternoon-time-paid-early.md)
 - [The wait for a resumed payment with an alias had no bound](alias-wait-at-constant-block-time.md)
 - [One participant's requests exhausted a validator's memory](api-jobs-exhaust-memory.md)
@@ -67,8 +68,11 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [An edited or moved copy without references was paid again](copy-without-references-paid-twice.md)
 - [An invoice with a corrected payee was paid twice](corrected-payee-is-paid-twice.md)
 - [A corrected payee is still paid twice in three orders](corrected-payee-is-still-paid-twice.md)
+- [Another invoice causes the refusal of a correction](correction-is-refused-by-another-invoice.md)
 - [A corrected row lost its payee check and its options](correction-loses-columns.md)
+- [A correction repeats a payment from before its rejection](correction-repeats-earlier-payment.md)
 - [The test of a corrupted record sometimes corrupted another connection](corruption-test-hits-control-frame.md)
+- [A CSV file with another UETR is refused](csv-with-other-uetr-is-refused.md)
 - [The daily audit failed once the restart block was pruned](daily-audit-needs-pruned-restart-block.md)
 - [One flipped bit in a backup discarded every block since a restart](damaged-restart-record-discards-backup.md)
 - [A damaged `retained/` was dropped, or failed every later backup](damaged-retained-backup.md)
@@ -81,6 +85,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [Documented repetitions of a payment file were refused](documented-reruns-refused.md)
 - [Nothing enforces the record of a restart by an earlier release](earlier-restart-has-no-record.md)
 - [Earlier versions of a file were forgotten](earlier-results-not-read.md)
+- [An earlier key rotation blocks the history copy of a restart](earlier-rotation-blocks-history-copy.md)
 - [Tests had been eased or excluded](eased-tests.md)
 - [A small edit made a copy new, or a new payroll old](edited-file-misjudged.md)
 - [A replaced disk adopted a restart record that its signers file disproved](empty-disk-adopts-damaged-record.md)
@@ -115,6 +120,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A follower with all blocks did not close a gap](follower-closes-no-gap.md)
 - [One participant's backlog at a follower delays the others](follower-forwards-in-arrival-order.md)
 - [A follower accepts batches that its source refuses](follower-hides-refusals.md)
+- [A follower that omits a restart record makes a reversed hold look settled](follower-hides-reversed-hold.md)
 - [A follower proved a reversed payment with an old chain that advanced](follower-replays-advancing-chain.md)
 - [A follower with an old disk served a lower height](follower-serves-a-lower-height.md)
 - [One peer of another incarnation delayed each start by over 10 s](foreign-peer-delays-start.md)
@@ -125,6 +131,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [Idle HTTP/2 connections retain memory beyond the limit](header-table-retains-read-buffers.md)
 - [After all members were replaced, the next epoch cut the network off from its history](history-unreachable-after-replacing-members.md)
 - [A hold's cursor was tagged before the records were fetched](hold-cursor-is-tagged-without-records.md)
+- [Holds stop while the validators' APIs are unreachable, although a follower serves](holds-need-validator-apis.md)
 - [Several readers of outcomes did not know holds](holds-reported-as-rejections.md)
 - [A batch over HTTP/1.1 timed out while other clients were reading](http1-body-read-in-small-pieces.md)
 - [An idle network's headers were never pruned](idle-network-keeps-headers.md)
@@ -137,6 +144,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A build of the account index filled a small disk again and again](index-build-fills-disk.md)
 - [An invalid tokens file raises the alert of a stopped validator](invalid-tokens-file-raises-wrong-alert.md)
 - [`governance submit` admitted needed members that could not vote](joiner-without-wal.md)
+- [A joining validator saves the current set as reversed](joining-validator-saves-current-set-as-reversed.md)
 - [JSON output omitted the tag of a hold's cursor](json-feed-omits-hold-tag.md)
 - [A briefly missing key file ends a feed](key-file-gap-ends-feed.md)
 - [A key rotation invalidated the validator's lottery tickets](key-rotation-invalidates-tickets.md)
@@ -148,13 +156,18 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A daily file that is paid a day late is refused](late-daily-file-is-refused.md)
 - [Late shards still delay votes](late-shards-have-no-grant.md)
 - [A member that joined after genesis disables the confirmation of addresses](later-member-disables-address-confirmation.md)
+- [A later payment hides the payment of a dated row](later-payment-hides-dated-payment.md)
 - [False delays raised T for blocks that honest validators could not vote for](leader-uses-awaited-timeout.md)
 - [Long IDs, large messages and ordinary files failed](limits-of-reports-and-ordinary-files.md)
 - [A linked group was sent although one of its references was paid](linked-group-sent-despite-paid-member.md)
 - [A validator cannot catch up on a loaded link](loaded-link-prevents-catch-up.md)
 - [Submissions and local reads waited for an unresponsive archive](local-reads-wait-for-archive.md)
+- [A payment outlasted `--timeout-s` while its record was locked](locked-record-outlasts-timeout.md)
+- [With validators of release 0.5.0, a restart without data loss ends running feeds](lossless-restart-ends-running-feed.md)
+- [The first call after a lost archive takes over two minutes](lost-anchor-is-proven-repeatedly.md)
 - [The gap of a lost archive could not be accepted](lost-archive-gap-cannot-be-accepted.md)
 - [No alert showed archived blocks that were known to be lost](lost-archived-blocks-raise-no-alert.md)
+- [One reference in a lost archive failed the new payments of its batch](lost-reference-fails-its-batch.md)
 - [Sizing ignored the memory limit of cgroup v1](memory-limit-of-cgroup-v1-ignored.md)
 - [The test of retained ledger states needed a slow machine](memory-test-needs-slow-machine.md)
 - [Messages moved the wrong accounts](message-names-another-account.md)
@@ -164,6 +177,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A misread reference beside valid text is paid again](misread-reference-beside-valid-text.md)
 - [A running validator that missed its own key rotation never rejoined](missed-rotation-locks-out-validator.md)
 - [Missing epoch files raised no alert](missing-epoch-files-raise-no-alert.md)
+- [A missing part of a reference skips the next payment](missing-part-skips-next-payment.md)
 - [A missing value in a reference part skips the next payment](missing-value-in-a-reference-part.md)
 - [Alerts, the dashboard and a follower's page were wrong](monitoring-misleads.md)
 - [Two references that differed in the position of a separator were taken for one](moved-separator-matches-reference.md)
@@ -185,6 +199,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [An old journal reported reversed batches as settled](old-journal-after-reversal.md)
 - [A journal of release 0.2.0 reported reversed rows as settled](old-journal-of-two-chains.md)
 - [Batches without a result in the record of 0.2.0 were dropped, or blocked everything](old-record-batches-without-result.md)
+- [Results of release 0.5.0 pay a corrected invoice again](old-results-pay-corrected-invoice-again.md)
 - [Shards of failed terms displaced an honest leader's proposals](old-shards-displace-proposals.md)
 - [A dated row repeats an old single transfer](old-single-transfer-is-paid-again.md)
 - [One bad object hid its window and stopped later work](one-bad-object-blocks-the-archive.md)
@@ -214,6 +229,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [An overload replaces honest leaders](overload-replaces-honest-leaders.md)
 - [An overload of 10% ended honest terms for censorship](overload-resets-the-queueing-time.md)
 - [A panic of a read could stop a quorum](panics-stop-too-much.md)
+- [A key with some of an account's qualifiers was bypassed](partial-key-is-bypassed.md)
 - [One participant made a validator close every health check](participant-fails-health-checks.md)
 - [The manual told payees to run a forbidden command](payee-batch-command-forbidden.md)
 - [Payee confirmation accepted either of two participants with one name](payee-name-is-ambiguous.md)
@@ -248,6 +264,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [The payment record reported reversed payments as settled](record-reports-reversed-payments.md)
 - [A `recover` step overwrote the loss time](recover-overwrites-loss-time.md)
 - [A payment that waited for the chain's time failed without a cause](refresh-error-without-cause.md)
+- [A follower that refused a block proof hid a reversal from a running feed](refused-link-hides-reversed-tip.md)
 - [A server that refused a block proof proved a reversed payment](refused-link-proves-reversed-payment.md)
 - [A payment was resumed after its terminal error](refused-payment-resumed.md)
 - [A refused payment was reported as failed, and settled later](refused-payment-settles-later.md)
@@ -258,10 +275,13 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A retry and an export that lists its row again were compared in only one order](relisted-rows-paid-twice.md)
 - [A removed validator counted toward the f + 1 claims of catch-up](removed-validator-confirms-lag.md)
 - [A removed validator counted toward f + 1](removed-validator-confirms-reads.md)
+- [Removed validators stopped a healthy network](removed-validators-stop-the-network.md)
 - [One peer used up the shared repair budget](repair-budget-starvation.md)
 - [Repeating a reversed addition stopped finality](repeated-addition-stops-finality.md)
 - [Batches that were posted to every validator starved other participants](repeated-submissions-starve-others.md)
+- [The repetition of an open or settled payment exits with 1 during an outage](repetition-exits-with-failure.md)
 - [A replaced client advised a retry that always failed](replaced-client-advises-retry.md)
+- [A client of one validator times out after a reversal and a key rotation](replaced-client-times-out-after-rotation.md)
 - [A node could not replay blocks that it had pruned before a reversal](replay-lacks-pruned-blocks.md)
 - [A file was paid again after its references were rewritten](resaved-file-paid-twice.md)
 - [A successful response lacked the finalized height](response-lacks-height.md)
@@ -286,6 +306,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [After a retry, the next payroll was settled without being paid](retry-matches-any-title.md)
 - [The retry of a mapped export was refused](retry-of-mapped-export-refused.md)
 - [The results of a retry had two status columns](retry-results-repeat-status.md)
+- [A return with only the payment type of a direct debit was paid](return-with-sequence-type-is-paid.md)
 - [Approvals of a reversed chain executed again](reversed-approvals-execute-again.md)
 - [A client accepted a reversed block just after the restart](reversed-block-is-still-recent.md)
 - [A validator that returned with a reversed chain stopped the others](reversed-chain-returns.md)
@@ -294,10 +315,12 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A listed cursor accepted another bank's hold](reversed-hold-cursor.md)
 - [Members whose admission a restart had reversed continued their own chain](reversed-members-continue-their-chain.md)
 - [Reversed members continue their chain after a key rotation](reversed-members-fork-after-key-rotation.md)
+- [A restart that reverses a move to new machines forks the chain](reversed-move-forks-the-chain.md)
 - [A client confirmed the owner of a reversed account](reversed-owner-confirms-wrong-payee.md)
 - [A reversed epoch change survived a restart with data loss](reversed-transition-survives-restart.md)
 - [A revoked token kept a long poll open](revoked-token-keeps-long-poll.md)
 - [A rollback removes valid imported payments](rollback-forgets-undecided-payments.md)
+- [A row of the same day is paid again](same-day-copy-is-paid-again.md)
 - [A feed that resumed from a saved cursor skipped entries after a restart with data loss](saved-cursor-skips-entries.md)
 - [A pending scheme change reinstated stolen keys](scheme-change-reinstates-retired-keys.md)
 - [The scrub and backups skipped the epoch files of pruned windows](scrub-skips-pruned-epochs.md)
@@ -335,10 +358,12 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A stolen key blocked its own suspension](stolen-key-blocks-suspension.md)
 - [With `accept_pruned_history`, a stored payment was paid twice](stored-payment-repeated-in-pruned-blocks.md)
 - [A surplus field paid another payee another amount](surplus-field-shifts-payment.md)
+- [A client of one current validator and one survivor of a reversed key rotation cannot pay](survivor-of-reversed-rotation-blocks-client.md)
 - [A validator that ran through a restart serves the reversed chain](survivor-serves-reversed-chain.md)
 - [A suspended key still reads](suspended-key-still-reads.md)
 - [Temporary failures of a key ended feeds or disabled a client](temporary-key-failures-are-final.md)
 - [Tests of real processes failed under CPU contention](tests-under-cpu-contention.md)
+- [With `--timeout-s`, a single payment cannot accept a lost archive](timeout-prevents-accepted-gap.md)
 - [A payroll whose month was in a title was settled without being paid](title-date-ignored.md)
 - [A title hid a payment, and a count joined a total](titles-with-several-numbers.md)
 - [A token's calls crashed the exit, repeated a rejected PIN, and ignored Ctrl-C](token-calls-outlive-their-callers.md)
@@ -357,6 +382,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [An unfinished file of an earlier release was resumed after its copy was paid](upgraded-file-paid-twice.md)
 - [With four validators, one false delay and one slow disk protect a censor](upper-median-protects-censor.md)
 - [Valid payment files were refused with a wrong cause](valid-cells-and-headers-refused.md)
+- [Valid references were refused as misread UTF-8](valid-reference-is-refused-as-misread.md)
 - [The verifiers disagreed on malformed trust anchors](verifiers-disagree-on-anchors.md)
 - [`verify` does not accept the proof of a paid hold](verify-rejects-paid-hold.md)
 - [One server forges a statement by withholding the upgrade to version 5](withheld-upgrade-forges-statement.md)
