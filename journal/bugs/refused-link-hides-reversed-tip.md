@@ -10,6 +10,7 @@
 
 **Cost.** A client with fewer than f + 1 validators that was idle for `batch_ttl_ms` gets no later block from a follower that lacks the header of its tip. It needs another server or a new client.
 
-**What remains.** A validator keeps the weaker check, so that pruning does not disable a client of one honest validator. By the code, a faulty one can hide a reversal from such a client in the same way.
+**What remains.** With such a follower, a waiting Python feed returned neither an entry nor an error for about 2 minutes, after which the test was stopped.
+A validator keeps the weaker check, so that pruning does not disable a client of one honest validator. By the code, a faulty one can hide a reversal from such a client in the same way.
 
 Tests: `follower_that_refuses_a_block_proof_replaces_no_reversed_tip`, `client_of_one_validator_continues_without_the_header_of_its_tip`.
