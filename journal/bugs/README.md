@@ -3,6 +3,7 @@
 Each record describes a defect, its cause and its fix. [Known issues](../../docs/known-issues.md) lists the open ones, and the [journal](../README.md) the design decisions.
 
 - [The confirmation of an address counts the wrong endpoints](address-confirmation-counts-wrongly.md)
+- [A previous address counts toward its own confirmation](address-confirms-itself.md)
 - [`11:13:00PM` was paid 12 hours early](afternoon-time-paid-early.md)
 - [The wait for a resumed payment with an alias had no bound](alias-wait-at-constant-block-time.md)
 - [One participant's requests exhausted a validator's memory](api-jobs-exhaust-memory.md)
@@ -76,6 +77,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [The daily audit failed once the restart block was pruned](daily-audit-needs-pruned-restart-block.md)
 - [One flipped bit in a backup discarded every block since a restart](damaged-restart-record-discards-backup.md)
 - [A damaged `retained/` was dropped, or failed every later backup](damaged-retained-backup.md)
+- [A dated row is paid again from results, or with a later time of day](dated-row-escapes-the-check.md)
 - [Dates made a retried invoice new, and never made an undated payment old](dates-misjudge-retries.md)
 - [A key without read access stopped pruning silently](denied-reads-raise-no-alert.md)
 - [Indexes of a reversed chain outlived a restart with data loss](derived-files-outlive-reversed-chain.md)
@@ -91,6 +93,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A replaced disk adopted a restart record that its signers file disproved](empty-disk-adopts-damaged-record.md)
 - [A kill during the creation of a journal refused the file](empty-journal-refuses-file.md)
 - [A node with an empty disk is sized for genesis](empty-node-is-sized-for-genesis.md)
+- [The check of encodings misjudges some references](encoding-check-misjudges-references.md)
 - [A message with the amount of an earlier one is refused](equal-amount-with-other-uetr-is-refused.md)
 - [A new payment that equals an earlier one was taken for a copy](equal-row-taken-for-copy.md)
 - [`--expect-total` let a cut payee be paid](expected-total-hides-cut-payee.md)
@@ -158,6 +161,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A member that joined after genesis disables the confirmation of addresses](later-member-disables-address-confirmation.md)
 - [A later payment hides the payment of a dated row](later-payment-hides-dated-payment.md)
 - [False delays raised T for blocks that honest validators could not vote for](leader-uses-awaited-timeout.md)
+- [A mapping key with a less specific bank ID is bypassed](less-specific-bank-id-is-bypassed.md)
 - [Long IDs, large messages and ordinary files failed](limits-of-reports-and-ordinary-files.md)
 - [A linked group was sent although one of its references was paid](linked-group-sent-despite-paid-member.md)
 - [A validator cannot catch up on a loaded link](loaded-link-prevents-catch-up.md)
@@ -282,6 +286,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [The repetition of an open or settled payment exits with 1 during an outage](repetition-exits-with-failure.md)
 - [A replaced client advised a retry that always failed](replaced-client-advises-retry.md)
 - [A client of one validator times out after a reversal and a key rotation](replaced-client-times-out-after-rotation.md)
+- [A member with a replaced disk joins the chain of removed validators](replaced-disk-joins-removed-validators.md)
 - [A node could not replay blocks that it had pruned before a reversal](replay-lacks-pruned-blocks.md)
 - [A file was paid again after its references were rewritten](resaved-file-paid-twice.md)
 - [A successful response lacked the finalized height](response-lacks-height.md)
@@ -299,6 +304,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [`retire-keys` could delete current keys after a disputed restart](retire-keys-after-disputed-restart.md)
 - [After `retire-keys`, the latest backup could not restart the network](retired-keys-block-restart.md)
 - [One validator's record of retired keys disabled new clients](retired-keys-record-disables-client.md)
+- [A retired machine counts as a member that states a restart](retired-machine-counts-as-member.md)
 - [A pending `retire-keys` deleted the current keys](retirement-deletes-current-keys.md)
 - [Comparing retries through their sources paid some rows twice and refused others](retry-comparison-regressions.md)
 - [A retry derived another reference, and the invoice was paid twice](retry-derives-another-reference.md)
@@ -355,6 +361,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [`status` showed nothing in an outage](status-fails-in-outage.md)
 - [`status` shows nothing during an outage if the configuration has no URLs](status-hides-outage-without-urls.md)
 - [The status page's test of a failed term raced with the term](status-page-test-races.md)
+- [A status request hides a reversal from a running feed](status-replaces-reversed-tip.md)
 - [A stolen key blocked its own suspension](stolen-key-blocks-suspension.md)
 - [With `accept_pruned_history`, a stored payment was paid twice](stored-payment-repeated-in-pruned-blocks.md)
 - [A surplus field paid another payee another amount](surplus-field-shifts-payment.md)
@@ -372,6 +379,7 @@ Each record describes a defect, its cause and its fix. [Known issues](../../docs
 - [A total row was paid](total-row-paid.md)
 - [A transition without its block stopped the network during a removal](transition-without-block.md)
 - [A customer's UETR blocked another run](uetr-takes-a-derived-reference.md)
+- [An unchanged row from results is refused after another row's correction](unchanged-row-from-results-is-refused.md)
 - [A file that release 0.2.0 did not finish was paid again](unfinished-old-file-paid-twice.md)
 - [`--batch-id` with `--reference` trusted the status `unknown`](unknown-batch-can-still-execute.md)
 - [A copy with an unqualified header was paid](unqualified-header-hides-a-copy.md)

@@ -20,3 +20,5 @@ For the first reason, a catch-up of at most 10,000 transfers still proceeds.
 
 **A fault of the first fix,** found by an independent test of it, by a model: a payload's age was measured from the tip, which the pause stops. With only `max_payload_age_s`, the pause never ended.
 The age now counts from the latest verified finalization: `paused_catch_up_prunes_by_the_time_of_its_target`.
+
+**Open.** The original reproduction still fails. The validator starts and prunes, but is not ready within 120 s. It has 455 MB free, which is below `min_free_bytes`; why pruning frees no more is unconfirmed.

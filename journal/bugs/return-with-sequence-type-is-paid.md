@@ -7,3 +7,5 @@
 **Fix.** `SeqTp`, and the instruments `CORE`, `COR1` and `B2B`, refuse the return. A reason code such as `MD06` alone does not, because its definition does not exclude credit transfers.
 
 **Test.** `refuses_a_return_with_the_payment_type_of_a_direct_debit`.
+
+**Open.** An independent test of this fix, by a model, found four more forms that are paid: `CORE` in `LclInstrm/Prtry` or in `TxInf/PmtTpInf`, the code `CORAMIPM`, and a mandate with only `DtOfSgntr`.

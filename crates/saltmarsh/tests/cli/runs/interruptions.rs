@@ -111,7 +111,13 @@ fn pays_once_if_two_hosts_register_at_once() {
     // The runs have equal accounts and amounts. Without the option, that rule can refuse the later one first.
     let run_ids = ["january --allow-duplicate", "february --allow-duplicate"];
     assert_eq!(pay_together(run_ids, rents), [0, 8]);
-    testbed.assert_paid(700, &[1, 2, 4, 8]);
+    let rents = [
+        "0,700,16,LEASE-8,,2020-03-28",
+        "0,700,16,LEASE-8,,2020-04-27",
+    ];
+    let exit_codes = pay_together(["march", "april"], rents);
+    assert!(matches!(exit_codes, [0, 1 | 8]), "{exit_codes:?}");
+    testbed.assert_paid(700, &[1, 2, 4, 8, 16]);
 }
 
 #[test]
